@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -985,6 +986,93 @@ fn a_recovery_by_root_goes_by_the_owner_of_the_nodes_files_and_reads_roots_own()
     }
 }
 
+const SUBJECT_SIDE: [&[u8]; 3] = [b"Spo", b"Sop", b"Pso"];
+const OBJECT_SIDE: [&[u8]; 3] = [b"Ops", b"Osp", b"Pos"];
+
+fn damage_orderings(stores: &Path, orders: [&[u8]; 3]) {
+    // The manifest is MessagePack, and gives each file's number and then its ordering.
+    for (path, manifest) in contents(stores).into_iter().filter(|it| it.0.ends_with("manifest")) {
+        let mut number = 0;
+        for field in manifest.windows(10) {
+            if let Some([value, ..]) = field.strip_prefix(b"\xa6number") {
+                number = *value;
+            } else if field.strip_prefix(b"\xa5order\xa3").is_some_and(|order| orders.contains(&order)) {
+                fs::write(path.with_file_name(format!("{number:08}.run")), "damaged").unwrap();
+            }
+        }
+    }
+}
+
+const GENES: &str = "SELECT ?s { ?s a <urn:Gene> }";
+
+/// One node with eight shards, a tag, and then a hub. It is stopped, and one shard has lost `side`. Also gives the hub's commit.
+fn lose_a_side_after_a_hub_has_spread(side: [&[u8]; 3]) -> (Cluster, u64) {
+    let builder = Cluster::builder().nodes(1).flag("--shards=8").set("flush_interval", "100ms");
+    let cluster = builder.set("hub_entries_min", "100").set("review_interval", "200ms").start();
+    load(&cluster, 0..2000);
+    assert!(cluster.hexad(&["tag", "create", "loaded"]).status.success());
+    let genes = String::from_iter((0..1000).map(|number| format!("<urn:gene{number}> a <urn:Gene> . ")));
+    let commit = cluster.update_request(1, &format!("INSERT DATA {{ {genes} }}")).send().ok().commit();
+    wait_until("the hub has spread", || cluster.log(1).contains("spread hubs"));
+    write(&cluster, 1, 2000);
+    sync_stores(&cluster);
+    cluster.down();
+    let stores = fs::read_dir(cluster.data_dir(1).join("shards")).unwrap();
+    damage_orderings(&stores.map(|it| it.unwrap().path()).min().unwrap(), side);
+    (cluster, commit)
+}
+
+#[test]
+fn a_recovery_that_spreads_a_hub_shares_the_files_that_lack_it() {
+    let (cluster, _) = lose_a_side_after_a_hub_has_spread(OBJECT_SIDE);
+    recover(&cluster, &[]).unwrap();
+    let (mut new_bytes, mut all_bytes) = (0, 0);
+    for (path, bytes) in contents(&cluster.data_dir(1).join("shards")) {
+        all_bytes += bytes.len();
+        new_bytes += if fs::metadata(path).unwrap().nlink() == 1 { bytes.len() } else { 0 };
+    }
+    assert!(new_bytes < all_bytes / 5, "{new_bytes} of {all_bytes} bytes were written anew");
+    cluster.up();
+    assert_eq!(cluster.select(1, GENES).len(), 1000);
+}
+
+#[test]
+fn a_recovery_that_gives_up_the_history_of_a_hub_keeps_the_tags() {
+    let (cluster, commit) = lose_a_side_after_a_hub_has_spread(OBJECT_SIDE);
+    assert!(recover(&cluster, &["--give-up-history"]).unwrap_err().contains("no tag would be lost"));
+    recover(&cluster, &["--give-up-history", "--roll-back"]).unwrap();
+    cluster.up();
+    assert_eq!(cluster.select(1, GENES).len(), 1000);
+    let ask = |query, at: &str| {
+        cluster
+            .query_request(1, query)
+            .header("Accept", "text/tab-separated-values")
+            .parameter("at", at)
+            .send()
+    };
+    assert_eq!(ask(GENES, &commit.to_string()).status, 410);
+    assert!(ask(GENES, "loaded").ok().rows().is_empty());
+    let objects = String::from_iter((0..100).map(|number| format!("\"o{number}\" ")));
+    let by_object = format!("SELECT * {{ VALUES ?o {{ {objects} }} ?s ?p ?o }}");
+    assert_eq!(ask(&by_object, "loaded").ok().rows().len(), 2000);
+}
+
+#[test]
+fn only_clients_writes_are_in_the_way_of_a_revert_on_a_rebuilt_subject_side() {
+    let (cluster, commit) = lose_a_side_after_a_hub_has_spread(SUBJECT_SIDE);
+    for is_written_again in [true, false] {
+        recover(&cluster, &[]).unwrap();
+        cluster.up();
+        if is_written_again {
+            cluster.update(1, "INSERT DATA { <urn:gene7> a <urn:Gene> }");
+        }
+        let revert = cluster.hexad(&["revert", &commit.to_string()]);
+        assert_eq!(cluster.select(1, GENES).len(), if is_written_again { 1000 } else { 0 }, "{revert:?}");
+        cluster.down();
+        recover(&cluster, &["--undo", "--roll-back"]).unwrap();
+    }
+}
+
 #[test]
 fn a_recovery_that_rebuilds_a_side_keeps_the_tags_and_the_history() {
     let cluster = Cluster::builder().nodes(1).set("flush_interval", "100ms").start();
@@ -995,19 +1083,7 @@ fn a_recovery_that_rebuilds_a_side_keeps_the_tags_and_the_history() {
     wait_until("it has synced", || cluster.metric(1, "hexad_replica_durable_commit") >= commit as f64);
     let shards = cluster.status().remove(0).data_dir.join("shards");
     cluster.down();
-    // The manifest is MessagePack, and gives each file's number and then its ordering.
-    for (path, manifest) in contents(&shards).into_iter().filter(|it| it.0.ends_with("manifest")) {
-        let mut number = 0;
-        for field in manifest.windows(10) {
-            match field {
-                [0xa6, b'n', b'u', b'm', b'b', b'e', b'r', value, ..] => number = *value,
-                b"\xa5order\xa3Ops" | b"\xa5order\xa3Osp" | b"\xa5order\xa3Pos" => {
-                    fs::write(path.with_file_name(format!("{number:08}.run")), "damaged").unwrap()
-                }
-                _ => {}
-            }
-        }
-    }
+    damage_orderings(&shards, OBJECT_SIDE);
 
     recover(&cluster, &[]).unwrap();
     cluster.up();
@@ -1142,6 +1218,23 @@ fn a_recovery_counts_on_from_the_numbers_of_one_that_was_undone() {
         cluster.up();
         dropped = write(&cluster, 1, number + 1);
         cluster.down();
+        recover(&cluster, &["--undo", "--roll-back"]).unwrap();
+    }
+}
+
+#[test]
+fn a_recovery_counts_on_from_the_undone_numbers_of_another_zone() {
+    let cluster = Cluster::start(3);
+    let mut dropped = write(&cluster, 1, 0);
+    cluster.down();
+    for (node, zone) in [(1, "--zone=a"), (2, "--zone=b")] {
+        recover(&cluster, &[zone, "--single-copy", "--roll-back"]).unwrap();
+        for number in [1, 2] {
+            cluster.up_with(&[&format!("--only={node}")]);
+            let commit = write(&cluster, node, number);
+            assert!(commit > std::mem::replace(&mut dropped, commit));
+            cluster.down();
+        }
         recover(&cluster, &["--undo", "--roll-back"]).unwrap();
     }
 }

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use hexad_model::{Format, Member, NodeId};
-use hexad_node::recovery::{Plan, Report, inspect_beside};
+use hexad_node::recovery::{KeptHistory, Plan, Report, inspect_keeping};
 use hexad_runtime::{Disk, Env};
 
 use crate::cluster::{Folder, Prober};
@@ -63,6 +63,11 @@ pub struct Args {
     /// Go ahead even if the newest commits must be dropped, or damaged files may hold some
     #[arg(long)]
     roll_back: bool,
+    // Off by default, since it loses snapshots. It saves up to half of the shards' size in room: turn it on when a recovery
+    // fails for lack of that. See journal/bugs/rebuilt-side-needs-too-much-room.md.
+    /// Build a damaged shard again without the snapshots from before the last hub had spread, if that takes less room
+    #[arg(long, conflicts_with = "undo")]
+    give_up_history: bool,
     // Off by default. It recovers without some of the voters, and has no gain to measure. It is off because the
     // rest may be behind, and cannot tell. Turn it on only when the command asks for it, and the machines that it
     // names are gone for good. See journal/bugs/m4-recovery-of-a-zone-that-lagged.md.
@@ -114,10 +119,14 @@ pub fn run(args: Args) -> Result<()> {
     }
     let at_hand = paths.iter().chain(&args.log_from).map(|path| Ok(Disk::new(path)?.read_only()));
     let at_hand = at_hand.collect::<Result<Vec<Disk>>>()?;
+    let history = if args.give_up_history { KeptHistory::WithoutSpreading } else { KeptHistory::All };
     let mut survivors = Vec::new();
     for (path, env) in paths.into_iter().zip(envs) {
-        let report = inspect_beside(&env, &at_hand).with_context(|| in_folder(&path))?;
+        let report = inspect_keeping(&env, &at_hand, history).with_context(|| in_folder(&path))?;
         survivors.extend(report.map(|report| Survivor { path, env, report }));
+    }
+    for left_out in lost.iter().flat_map(Disk::new) {
+        survivors.iter_mut().for_each(|it| it.report.count_beyond_undone_in(&left_out.read_only()));
     }
     // Otherwise --zone would recover from another zone's data, and set the zone's own aside as if it were lost.
     if args.config.is_none() {
@@ -161,6 +170,15 @@ pub fn run(args: Args) -> Result<()> {
         withdrawn.note_in(&env.disk).with_context(|| format!("in {}; run this again", path.display()))?;
         let kept = plan
             .apply_with_logs(env, report, &at_hand)
+            .inspect_err(|error| {
+                if plan.spreads_hubs() && !args.give_up_history && matches!(error, hexad_model::Error::Disk(_)) {
+                    eprintln!(
+                        "To keep the history, every shard's files that hold entries of hubs are written anew. That can take \
+                         half as much room again as the shards have. If you cannot make room, run this, and any --report, \
+                         with --give-up-history."
+                    );
+                }
+            })
             .with_context(|| format!("in {}; run this again", path.display()))?;
         eprintln!(
             "The former files are in {}. Without them this cannot be undone.",

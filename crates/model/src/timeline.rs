@@ -34,6 +34,8 @@ const EXACT_NUMBERS_END: u64 = 1 << 53;
 const SKIPPED_PART: u64 = 1 << 16;
 /// A recovery or a restore goes past the numbers of at least this many leaders that it does not know of.
 const UNKNOWN_LEADERS: u64 = 16;
+/// Numbers that must be ahead of the clock are so by whole steps of this many microseconds, which are 13 days.
+const CLOCK_LEAD_STEP: u64 = 1 << 40;
 
 fn skipped_numbers_max(number: u64) -> u64 {
     (EXACT_NUMBERS_END.saturating_sub(number) / SKIPPED_PART).max(SKIPPED_NUMBERS_MIN)
@@ -195,9 +197,11 @@ impl Timeline {
         CommitNumber(jump.map_or(commit, |jump| jump.number.0 + (commit - jump.commit)))
     }
 
-    /// A number that this history has hardly reached, if it is known up to `commit`.
-    pub fn number_far_beyond(&self, commit: Commit) -> CommitNumber {
-        far_beyond(self.number_of(commit))
+    /// A number that this history has hardly reached, if it is known up to `commit`. It is no less than the time, and moves with
+    /// that even while it is ahead, since nothing else tells apart two recoveries of the same folders.
+    pub fn number_far_beyond(&self, commit: Commit, now_unix_us: u64) -> CommitNumber {
+        let lead = far_beyond(self.number_of(commit)).0.saturating_sub(now_unix_us);
+        CommitNumber(now_unix_us + lead.next_multiple_of(CLOCK_LEAD_STEP))
     }
 
     /// Whether the number lies before the cluster's own, and so can only be of an unrelated one.
@@ -340,7 +344,7 @@ impl Timeline {
     /// Gives the commits after `last_kept` numbers that no history has used. Their earlier ones are gone.
     pub fn renumber_after(&mut self, last_kept: Commit, newest_seen: Commit, now_unix_us: u64) {
         let newest_seen = self.jumps.last().map_or(newest_seen, |jump| jump.commit.max(newest_seen));
-        let number = CommitNumber(now_unix_us).max(far_beyond(self.number_of(newest_seen)));
+        let number = self.number_far_beyond(newest_seen, now_unix_us);
         self.jumps.retain(|jump| jump.commit <= last_kept);
         self.jumps.push(Jump { commit: last_kept + 1, number, is_drawn: false });
     }
@@ -426,6 +430,17 @@ mod tests {
         }
     }
 
+    #[test]
+    fn the_clock_tells_recoveries_apart_while_the_numbers_are_ahead_of_it() {
+        let [first, second] = [1, 2].map(|seconds| {
+            let mut timeline = Timeline::default();
+            timeline.recover(10, 10, 1 << 51, 0, |_| true);
+            timeline.recover(20, 20, (1 << 51) + seconds * 1_000_000, 0, |_| true);
+            timeline.number_of(21).0
+        });
+        assert_eq!(second - first, 1_000_000);
+    }
+
     /// A known issue. The clock is all that puts such recoveries in order.
     #[test]
     #[should_panic(expected = "they share numbers")]
@@ -450,7 +465,7 @@ mod tests {
 
         // With a clock that has gone back.
         timeline.recover(8, 20, 0, 0, |_| true);
-        assert_eq!(timeline.number_of(9).0, 6_000_009);
+        assert_eq!(timeline.number_of(9).0, CLOCK_LEAD_STEP);
         assert_eq!([8, 9, 5_000_001].map(|it| find(&timeline, it, 20)), [Ok(8), Err(410), Err(410)]);
     }
 }

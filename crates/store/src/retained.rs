@@ -55,6 +55,17 @@ impl Retained {
         first <= last && hub.spread_from.is_none_or(|spread| first < spread)
     }
 
+    /// For a store that ends at `at`, without the history up to the last spreading that had ended by then. The tags of
+    /// `layout` stay, unless a hub was spreading at them.
+    pub fn without_spreading(&self, layout: &Layout, at: Commit) -> Self {
+        let ends = layout.hubs.iter().filter_map(|(_, hub)| hub.spread_from).filter(|&end| end <= at);
+        let stays =
+            |&tag: &Commit| self.contains(tag) && layout.hubs.last_commit_without_spreading(tag) == tag;
+        let tagged = self.tagged.iter().chain(layout.timeline.tags().values()).copied().filter(stays);
+        Self::new(ends.fold(self.oldest, Commit::max), tagged, self.layout_version.max(layout.version))
+            .through(at)
+    }
+
     /// The first snapshot that holds `commit`.
     pub(crate) fn first_with(&self, commit: Commit) -> Commit {
         let next_tag = self.tagged.get(self.tagged.partition_point(|&tag| tag < commit));

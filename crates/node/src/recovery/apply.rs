@@ -22,7 +22,7 @@ use hexad_stored::{Stored, Syntax};
 use serde::{Deserialize, Serialize};
 
 use super::holders::Bridge;
-use super::mending::Mending;
+use super::mending::{KeptHistory, Mending};
 use super::{Plan, Report};
 use crate::load;
 use crate::membership::{
@@ -167,7 +167,9 @@ impl Plan {
         disk.remove_dir(WORK_FOLDER)?;
         disk.create_dir(WORK_FOLDER)?;
         let original = original_files(disk)?;
-        self.build(env, current, original.as_deref().unwrap_or("."), other_folders)?;
+        // What was built in vain may have filled the disk.
+        self.build(env, current, original.as_deref().unwrap_or("."), other_folders)
+            .inspect_err(|_| _ = disk.remove_dir(WORK_FOLDER))?;
         let original = original.map_or_else(|| keep_contents(disk, KEPT_FOLDER), Ok)?;
 
         let progress = Progress {
@@ -205,7 +207,9 @@ impl Plan {
             let mut folder = holder.folder.unwrap_or(Folder { shard: holder.shard, generation: 0 });
             if holder.folder.is_some() {
                 if let Some(store) = report.store_to_repair(folder) {
-                    let mending = Mending::prepare(env, source, folder, other_folders)?;
+                    let kept =
+                        if store.misplaces_hubs { KeptHistory::All } else { KeptHistory::WithoutSpreading };
+                    let mending = Mending::prepare(env, source, folder, other_folders, kept)?;
                     if (*mending.commits()?.end(), mending.misplaces_hubs())
                         != (store.durable, store.misplaces_hubs)
                     {

@@ -27,6 +27,14 @@ pub(super) struct Mending {
     lost_side: Option<LostSide>,
 }
 
+/// The snapshots that a lost object side is built with.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum KeptHistory {
+    All,
+    /// Those since the last hub has spread, and the tags at which none was spreading. No other store need then be written anew.
+    WithoutSpreading,
+}
+
 /// A side of which the store has no ordering left, and which the donors hold up to the commit `at`.
 struct LostSide {
     side: Side,
@@ -46,6 +54,7 @@ impl LostSide {
         store: &DamagedStore,
         donors: &mut [DamagedStore],
         disks: &[Disk],
+        kept: KeptHistory,
     ) -> Result<Option<Self>> {
         let (lineage, durable) = (store.lineage(), store.durable());
         // Only such a layout knows all hubs of the store's commits.
@@ -80,16 +89,27 @@ impl LostSide {
             }
         }
         let Some(at) = at else { return Ok(None) };
-        let retained = store.retained_with_side(side, donors, at);
-        let misplaces_hubs = (side == Side::Object && layout.is_none())
-            || hubs.iter().any(|(_, hub)| retained.sees_spreading(hub, at));
+        let sees_spreading = |it: &Retained| hubs.iter().any(|(_, hub)| it.sees_spreading(hub, at));
+        let all = store.retained_with_side(side, donors, at);
+        let retained = layout
+            .filter(|_| kept == KeptHistory::WithoutSpreading && sees_spreading(&all))
+            .map(|layout| all.without_spreading(layout, at))
+            .filter(|fewer| !sees_spreading(fewer))
+            .unwrap_or(all);
+        let misplaces_hubs = (side == Side::Object && layout.is_none()) || sees_spreading(&retained);
         Ok(Some(Self { side, at, hubs, retained, misplaces_hubs, catch_up }))
     }
 }
 
 impl Mending {
     /// For a store among the node's files in `source`. It only reads. This blocks.
-    pub fn prepare(env: &Env, source: &str, folder: Folder, other_folders: &[Disk]) -> Result<Self> {
+    pub fn prepare(
+        env: &Env,
+        source: &str,
+        folder: Folder,
+        other_folders: &[Disk],
+        kept: KeptHistory,
+    ) -> Result<Self> {
         let (path, cache) = (Path::new(source).join(folder.path()), Cache::new(&env.memory));
         let shard = folder.shard;
         let mut store =
@@ -130,7 +150,7 @@ impl Mending {
             return Ok(Self { store, donors, lost_side: None });
         };
         donors.extend(inspect_all(env, &disks, &cache, |other| !other.overlaps(shard))?);
-        let lost_side = LostSide::find(side, &store, &mut donors, &disks)?;
+        let lost_side = LostSide::find(side, &store, &mut donors, &disks, kept)?;
         Ok(Self { store, donors, lost_side })
     }
 
@@ -157,14 +177,14 @@ impl Mending {
 
     /// Writes the repaired store into `dir`. This blocks.
     pub fn repair(&self, dir: &str) -> Result<()> {
-        let Some(LostSide { side, at, ref hubs, ref catch_up, .. }) = self.lost_side else {
+        let Some(LostSide { side, at, ref hubs, ref retained, ref catch_up, .. }) = self.lost_side else {
             return self.store.repair(dir, &self.donors);
         };
         let replay = |donor: usize, copy: &OrderingCopy| {
             let (replayer, routes) = catch_up.as_ref().expect("no replay is expected without a route");
             replayer.follow(&routes[donor], &self.donors[donor], copy)
         };
-        self.store.repair_side(dir, &self.donors, side, at, hubs, replay)
+        self.store.repair_side(dir, &self.donors, side, (at, retained), hubs, replay)
     }
 }
 

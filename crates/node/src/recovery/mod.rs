@@ -29,6 +29,7 @@ mod set_aside;
 pub mod undo;
 
 pub(crate) use self::apply::{KEPT_FOLDER, check_finished, make_final, was_recovered};
+pub use self::mending::KeptHistory;
 pub use self::plan::Plan;
-pub use self::report::{Report, inspect, inspect_beside};
+pub use self::report::{Report, inspect, inspect_beside, inspect_keeping};
 pub use self::set_aside::SetAside;

@@ -267,6 +267,11 @@ impl Plan {
         (timeline.floor() > self.last_layout.timeline.floor()).then(|| timeline.number_of(timeline.floor()))
     }
 
+    /// Whether the hubs' entries are written anew in every store, which takes room on every survivor.
+    pub fn spreads_hubs(&self) -> bool {
+        self.spreads_hubs
+    }
+
     /// The survivors that were being retired, and stay members because their zones have no others left.
     pub fn cancelled_retirements(&self) -> Vec<NodeId> {
         let placement = &self.restart.layout.placement;

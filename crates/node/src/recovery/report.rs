@@ -10,7 +10,7 @@ use hexad_store::{Cache, Lineage, Retained, ShardStore, highest_ids_in};
 use serde::{Deserialize, Serialize};
 
 use super::apply::original_files;
-use super::mending::Mending;
+use super::mending::{KeptHistory, Mending};
 use super::noted_commits::NotedCommits;
 use super::undo::number_beyond_undone;
 use crate::Identity;
@@ -48,6 +48,11 @@ impl Report {
     /// What is damaged in the stores that a recovery builds again from their sound files.
     pub fn repairable_damage(&self) -> impl Iterator<Item = &str> {
         self.stores.iter().filter_map(|store| store.repairable_damage.as_deref())
+    }
+
+    /// Has the new commits' numbers also pass those of the recoveries that another folder has undone. This blocks.
+    pub fn count_beyond_undone_in(&mut self, other: &Disk) {
+        self.unix_us = number_beyond_undone(other, self.unix_us).map_or(self.unix_us, |number| number.0);
     }
 
     /// The store in `folder`, if it is damaged and has to be repaired before it is used.
@@ -117,14 +122,19 @@ pub fn inspect(env: &Env) -> Result<Option<Report>> {
 /// As [`inspect`], but a damaged dictionary may be [mended](super::mending) from the stores and logs in `other_folders`.
 /// A plan must then be applied with those too.
 pub fn inspect_beside(env: &Env, other_folders: &[Disk]) -> Result<Option<Report>> {
+    inspect_keeping(env, other_folders, KeptHistory::All)
+}
+
+/// As [`inspect_beside`], with a choice of the history that a lost side is built with.
+pub fn inspect_keeping(env: &Env, other_folders: &[Disk], kept: KeptHistory) -> Result<Option<Report>> {
     let now_us = env.clock.now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as u64);
-    let unix_us = number_beyond_undone(&env.disk.read_only()).map_or(now_us, |number| now_us.max(number.0));
+    let unix_us = number_beyond_undone(&env.disk.read_only(), now_us).map_or(now_us, |number| number.0);
     let env = &Env { disk: before_recovery(&env.disk)?, ..env.clone() };
     let Some((identity, is_from_copy)) = read_identity(&env.disk)? else { return Ok(None) };
     let (mut stores, mut damaged_stores, mut damage) = (Vec::new(), Vec::new(), Vec::new());
     damage.extend(is_from_copy.then(|| "identity.json is damaged, so its copy is used".to_owned()));
     for folder in folders::list(&env.disk)? {
-        let (store, harm) = match inspect_store(env, folder, other_folders) {
+        let (store, harm) = match inspect_store(env, folder, other_folders, kept) {
             Err(error @ Error::Corrupt(_)) => (None, Some(error.to_string())),
             Err(error) => return Err(error),
             Ok(store) => (Some(store.clone()), store.repairable_damage),
@@ -187,7 +197,12 @@ fn staged_ids(env: &Env, staged: &[StagedFile]) -> Result<Vec<(StagedFile, Vec<I
     Ok(dictionaries)
 }
 
-fn inspect_store(env: &Env, folder: Folder, other_folders: &[Disk]) -> Result<StoreReport> {
+fn inspect_store(
+    env: &Env,
+    folder: Folder,
+    other_folders: &[Disk],
+    kept: KeptHistory,
+) -> Result<StoreReport> {
     let (path, cache) = (folder.path(), Cache::new(&env.memory));
     let opened = ShardStore::open_existing(env, &path, folder.shard, &cache);
     let repairable_damage = match opened.and_then(|store| store.verify().map(|()| store)) {
@@ -195,7 +210,7 @@ fn inspect_store(env: &Env, folder: Folder, other_folders: &[Disk]) -> Result<St
         Err(damage @ Error::Corrupt(_)) => Some(damage.to_string()),
         Err(error) => return Err(error),
     };
-    let mending = Mending::prepare(env, "", folder, other_folders)?;
+    let mending = Mending::prepare(env, "", folder, other_folders, kept)?;
     let (horizon, durable) = mending.commits()?.into_inner();
     let (lineage, highest_ids) =
         (mending.store.lineage().through(durable), mending.store.highest_ids(&mending.donors));

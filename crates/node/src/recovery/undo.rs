@@ -74,10 +74,10 @@ pub fn orders_since<'a>(
 }
 
 /// A number above those of the recoveries that the folder has undone, as far as their files can be read. This blocks.
-pub(super) fn number_beyond_undone(disk: &Disk) -> Option<CommitNumber> {
+pub(super) fn number_beyond_undone(disk: &Disk, now_unix_us: u64) -> Option<CommitNumber> {
     let layout_in = |name| saved_layout(&disk.within(format!("{UNDONE_FOLDER}/{name}"))).ok().flatten();
     let layouts = disk.list(UNDONE_FOLDER).ok()?.into_iter().filter_map(layout_in);
-    layouts.map(|layout| layout.timeline.number_far_beyond(layout.version)).max()
+    layouts.map(|layout| layout.timeline.number_far_beyond(layout.version, now_unix_us)).max()
 }
 
 fn newest_layout(disk: &Disk) -> Result<Option<Layout>> {

@@ -40,15 +40,15 @@ impl DamagedStore {
         holders.iter().fold(self.retained(), |all, (it, _)| all.shared_with(&it.retained())).through(at)
     }
 
-    /// As [`Self::repair`], for a store that has [lost](Self::lost_side) `side`. The new one ends at the commit `at`. In a
-    /// snapshot in which one of the `hubs` spreads, its object side is as if that had ended.
+    /// As [`Self::repair`], for a store that has [lost](Self::lost_side) `side`. The new one ends at the commit `at`, and has
+    /// no snapshot but those `retained`. In one in which one of the `hubs` spreads, its object side is as if that had ended.
     /// `replay` gives the [expected](Self::expect_replay) commits of the donor with that index to a copy of it. This blocks.
     pub fn repair_side(
         &self,
         dir: &str,
         donors: &[Self],
         side: Side,
-        at: Commit,
+        (at, retained): (Commit, &Retained),
         hubs: &Hubs,
         replay: impl Fn(usize, &OrderingCopy) -> Result<()>,
     ) -> Result<()> {
@@ -62,7 +62,8 @@ impl DamagedStore {
             |_, _| true,
         )?;
         let mut manifest = Manifest::expect_of_shard(Manifest::read(disk, dir)?, dir, shard)?;
-        manifest.retained = manifest.retained.map(|_| self.retained_with_side(side, donors, at));
+        manifest.retained =
+            manifest.retained.map(|_| self.retained_with_side(side, donors, at).shared_with(retained));
 
         disk.remove_dir(scratch)?;
         disk.create_dir(scratch)?;
@@ -76,7 +77,7 @@ impl DamagedStore {
             })
         };
         let sources = holders.into_iter().map(|(holder, order)| Ok((read(holder, order)?, order)));
-        let belongs = |_, quad: Quad, at| {
+        let belongs = |quad: Quad, at| {
             let is_with_object = side == Side::Object && hubs.state(quad.object, at) == HubState::Plain;
             shard.contains(if is_with_object { quad.object } else { quad.subject }.bucket())
         };

@@ -17,7 +17,7 @@ use crate::manifest::Manifest;
 use crate::run::{IndexRun, Run, Runs};
 use crate::{Cache, Snapshot};
 
-/// A side that the store in `dir` has no runs of.
+/// A side of the store in `dir`, which has no version yet of the triples that it is given.
 pub(super) struct NewSide<'a> {
     pub env: &'a Env,
     pub cache: &'a Cache,
@@ -30,12 +30,12 @@ pub(super) struct NewSide<'a> {
 }
 
 impl NewSide<'_> {
-    /// Writes its runs, and then the manifest. `belongs` says whether it takes a quad from that side of a source, in the
+    /// Writes its runs, and then the manifest. `belongs` says whether it takes a quad from a source, in the
     /// snapshot of that commit. Its answer may change only where the quad's object becomes a hub. This blocks.
     pub fn write(
         mut self,
         sources: impl IntoIterator<Item = Result<(Snapshot, Order)>>,
-        belongs: impl Fn(Side, Quad, Commit) -> bool,
+        belongs: impl Fn(Quad, Commit) -> bool,
     ) -> Result<()> {
         let Self { env, cache, dir, side, piece_bytes, .. } = self;
         let (disk, scratch) = (&env.disk, &format!("{dir}.sorting"));
@@ -46,12 +46,7 @@ impl NewSide<'_> {
         // The sources' orderings may differ, so the quads are first brought into one.
         for source in sources {
             let (source, order) = source?;
-            self.write_versions(
-                &source,
-                order,
-                |quad, at| belongs(order.side(), quad, at),
-                folder.create()?,
-            )?;
+            self.write_versions(&source, order, &belongs, folder.create()?)?;
             let found = Runs::from_iter(Run::of(folder.open_created(None)?));
             sorted.extend(sort(env, &mut folder, found.index(order), first_order, piece_bytes)?.iter());
             // A store forgets a clear once it has nothing left to hide, so it may lack some that these versions need.
