@@ -5,9 +5,9 @@ use std::time::Duration;
 use hexad_model::NodeId;
 use hexad_node::recovery::undo::Undo;
 use hexad_node::recovery::{self, Plan, Report, SetAside};
-use hexad_node::testing::{TestCluster, TestConfig};
+use hexad_node::testing::{TestCluster, TestConfig, count_rows};
 use hexad_runtime::sim::{DiskImage, ReadFaults, World};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::absent::{assert_everywhere, insert, restart_all};
 use crate::for_each_seed;
@@ -116,6 +116,31 @@ fn a_member_remembers_the_commits_that_it_has_seen_while_its_disk_was_full() {
         world.crash(4);
         world.disk(4).set_capacity(None);
         assert_node_four_remembers(&cluster, &old, 8).await;
+    });
+}
+
+/// A known issue. Its folder is that of a node which never saw them.
+#[test]
+#[should_panic(expected = "it has forgotten writes that it showed")]
+fn a_member_remembers_the_commits_that_it_has_shown_while_its_disk_was_stalled() {
+    for_each_seed(async |world| {
+        let (cluster, _) = write_after_copying(world).await;
+        sleep(3 * SECOND).await;
+        let (old, rows) =
+            (ALL.map(|node| world.disk(node).image()), count_rows(&cluster.node(4), "?s ?p ?o").await);
+        world.disk(4).stall(true);
+        sleep(3 * SECOND).await;
+        insert(&cluster, 4, "new", 8).await;
+        // The server does this before it answers.
+        if timeout(30 * SECOND, cluster.node(4).note_shown_commits()).await.is_err() {
+            return;
+        }
+        swap_disks(world, &[1, 2, 3, 5, 6], &old);
+        world.disk(4).stall(false);
+        restart_all(&cluster, &ALL).await;
+        sleep(30 * SECOND).await;
+        let is_back = cluster.node(4).is_ready() && count_rows(&cluster.node(4), "?s ?p ?o").await == rows;
+        assert!(!is_back, "it has forgotten writes that it showed");
     });
 }
 

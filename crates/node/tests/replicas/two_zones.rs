@@ -455,6 +455,27 @@ fn a_zone_whose_files_are_removed_while_it_runs_counts_for_no_write_until_it_has
     }
 }
 
+/// A known issue. The write is in the logs of two zones, but one of them no longer has what came before it.
+#[test]
+#[should_panic(expected = "a zone without its replicas has counted")]
+fn a_zone_counts_for_no_write_from_the_moment_that_its_replicas_are_removed() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start_with(world, with_slow_copies(TestConfig::new(3))).await;
+        write(&cluster, 0..100).await;
+        world.kill(3);
+        sleep(Duration::from_secs(5)).await;
+        cluster.node(2).env().disk.remove_dir("shards").unwrap();
+        cluster.node(2).env().disk.sync_dir("").unwrap();
+        if let Ok(commit) = write_round(&cluster, 100).await {
+            assert_eq!(
+                zones_that_recover(&cluster, commit).len(),
+                2,
+                "a zone without its replicas has counted"
+            );
+        }
+    });
+}
+
 #[test]
 fn a_replica_that_has_lost_only_its_manifest_writes_it_again() {
     for_each_seed(async |world| {
