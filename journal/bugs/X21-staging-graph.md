@@ -22,6 +22,8 @@ Both earlier versions judged each operation as it ran, when it is not known whet
 That also ends the two needless 400s. A `DELETE WHERE` of `?s ?p ?o` counts as a clear by its form, so its size no longer matters.
 
 - **Not guarded, on purpose.** An `INSERT` that selects or computes. A misspelt graph and an empty inbox are the same state, so `CLEAR open; INSERT … WHERE { GRAPH inbox { ?s a :Open } }` cannot be refused for the one and taken for the other.
-- **Tests.** The last three tables of `emptied_by_accident.rs`, of which one has only sound updates, and `X21-sources-of-large-updates.py`.
+- **Tests.** Three tables of `emptied_by_accident.rs`, of which one has only sound updates, and `X21-sources-of-large-updates.py`.
 - **Changed test.** The differential model has learnt the rule, since random updates sometimes have just this form. It searches backwards from each lost triple, where the node goes forwards.
 - **Cost.** One short query for each source of a copy that is written with a pattern. If a source is missing, two scans of each replaced graph's new triples. An optional part of a release needs a request of its own, as it does without a staging graph.
+
+Its independent test found [three regressions](X21-regressions-of-the-trail.md), and [spellings that are still open](X21-other-spellings-of-a-copy.md).

@@ -4,8 +4,18 @@
 
 use std::io::{self, Read};
 
+use hexad_model::{Error, Result};
+
 /// The smallest sector of a disk.
 const HOLE_BYTES_MIN: u64 = 512;
+
+/// Fails if the text of an update has a hole.
+pub fn refuse_hole_in_update(text: &str) -> Result<()> {
+    match io::copy(&mut WithoutHoles::new(text.as_bytes()), &mut io::sink()) {
+        Ok(_) => Ok(()),
+        Err(hole) => Err(Error::Invalid(format!("the update is damaged: {hole}"))),
+    }
+}
 
 pub(crate) struct WithoutHoles<R> {
     text: R,

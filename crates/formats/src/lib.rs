@@ -47,6 +47,7 @@ pub use document::{BlankNodes, Document, RemoteContext, Sink};
 pub use dump_marks::{DUMP_BEGINS, DUMP_CONTINUES, dump_ends, dump_of_backup};
 pub use file_version::FileVersion;
 pub use foreign::refuse_by_name;
+pub use holes::refuse_hole_in_update;
 pub use lines::{Block, Blocks};
 pub use places::{CONTEXT_MEDIA_TYPES, alternate_context, is_within};
 pub use unmapped_keys::UnmappedKeys;

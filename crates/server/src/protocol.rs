@@ -91,6 +91,7 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
                     let base = server.sparql_iri.clone();
                     let (mut update, room) =
                         prefixes::parse(&server, &client, (text, room), move |text, reserve| {
+                            hexad_formats::refuse_hole_in_update(text)?;
                             parse_update_within(text, Some(base.as_str()), reserve)
                         })
                         .await?;

@@ -247,6 +247,70 @@ fn a_source_may_be_missing_if_that_costs_no_triple() {
 }
 
 #[test]
+fn a_rewrite_does_not_make_up_for_a_missing_source() {
+    let rewrite = "DELETE { ?s ?p ?o } INSERT { ?s ?p ?n } WHERE { ?s ?p ?o BIND(?o AS ?n) }";
+    let refused = [
+        &format!("# ; WITH :stage {rewrite} ; MOVE :stage TO :g"),
+        &format!("# ; MOVE :stage TO :g ; WITH :g {rewrite}"),
+        &format!("ADD :a TO :b ; ADD SILENT :typo TO :b ; WITH :b {rewrite} ; MOVE :b TO :g"),
+        "# ; MOVE :stage TO :g ; \
+         DELETE { GRAPH ?g { ?s ?p ?o } } INSERT { GRAPH ?g { ?s ?p 7 } } WHERE { GRAPH ?g { ?s ?p ?o } }",
+        "# ; MOVE :stage TO :g ; WITH :b INSERT { ?s :q ?o } USING :g WHERE { ?s :p ?o } ; MOVE :b TO :g",
+        "LOAD SILENT :typo INTO GRAPH :b ; CLEAR GRAPH :g ; \
+         WITH :g INSERT { ?s ?p ?o } USING :b WHERE { ?s ?p ?o FILTER(!isBlank(?s)) }",
+    ];
+    assert_outcomes(&refused.map(|text| (text, 400, 2)));
+}
+
+#[test]
+fn a_source_may_be_empty_if_nothing_has_gone_wrong() {
+    let keep = "INSERT { GRAPH :keep { ?s :note ?o } } WHERE { GRAPH :g { ?s :note ?o } }";
+    let fill = "INSERT { GRAPH :g { ?s ?p ?o } } WHERE";
+    let refill = format!("CLEAR GRAPH :g ; {fill}");
+    let subjects = "SELECT DISTINCT ?s { GRAPH :inbox { ?s ?p ?o } }";
+    assert_outcomes(&[
+        (
+            &format!("{keep} ; COPY :a TO :g ; {fill} {{ GRAPH :keep {{ ?s ?p ?o }} }} ; DROP GRAPH :keep"),
+            204,
+            1,
+        ),
+        (&format!("{keep} ; COPY :a TO :b ; ADD SILENT :keep TO :b ; MOVE :b TO :g"), 204, 1),
+        (&format!("{refill} {{ {{ ?s ?p ?o }} UNION {{ GRAPH ?x {{ ?s ?p ?o }} }} }}"), 204, 1),
+        (&format!("{refill} {{ {{ {subjects} }} BIND(:is AS ?p) BIND(:open AS ?o) }}"), 204, 0),
+        ("COPY :a TO :stage ; COPY SILENT :override TO :stage ; MOVE :stage TO :g", 204, 1),
+        (&format!("COPY :a TO :g ; DELETE {{ ?s ?p ?o }} {fill} {{ ?s ?p ?o }}"), 204, 1),
+        (&format!("CLEAR GRAPH :g ; DELETE {{ ?s ?p ?o }} {fill} {{ ?s ?p ?o }}"), 400, 2),
+        ("MOVE SILENT :new TO :a ; MOVE :a TO :g", 204, 1),
+        (&format!("LOAD SILENT :typo INTO GRAPH :a ; {refill} {{ GRAPH :a {{ ?s :p 0 ; ?p ?o }} }}"), 204, 1),
+        (
+            &format!("# ; {refill} {{ GRAPH :a {{ ?s ?p ?o }} OPTIONAL {{ GRAPH :stage {{ ?s :q ?n }} }} }}"),
+            204,
+            1,
+        ),
+        (&format!("{refill} {{ SELECT * {{ GRAPH :typo {{ ?s ?p ?o }} }} }}"), 400, 2),
+        (
+            "WITH :b INSERT { ?s ?p ?o } USING :typo WHERE { ?s ?p ?o } ; \
+             CLEAR GRAPH :g ; WITH :g INSERT { ?s ?p ?o } USING :b WHERE { ?s ?p ?o }",
+            400,
+            2,
+        ),
+    ]);
+}
+
+#[test]
+fn an_update_with_a_hole_of_zero_bytes_changes_nothing() {
+    let cluster = Cluster::start(1);
+    let insert = |text: String| cluster.update(1, &format!("INSERT DATA {{ <urn:s> <urn:p> '{text}' }}"));
+    insert("\\u0000".repeat(600)).ok();
+    insert("\0".repeat(511)).ok();
+    let hole = "\0".repeat(512);
+    for reply in [cluster.update(1, &format!("DROP ALL ; # The new rel{hole}")), insert(hole)] {
+        assert_eq!((reply.status, size(&cluster)), (400, 2));
+        assert!(reply.text().contains("zero bytes"), "{}", reply.text());
+    }
+}
+
+#[test]
 fn a_form_with_one_empty_file_replaces_no_graph() {
     let cluster = Cluster::start(1);
     let part = "--B\r\nContent-Disposition: form-data; name=\"f\"; filename=\"part.ttl\"\r\n\r\n";

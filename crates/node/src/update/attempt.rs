@@ -18,7 +18,7 @@ use super::filling::{self, Fill, Filled, Filling};
 use super::staging::{self, Missing, Source, Trail};
 use super::template::{self, Templates};
 use super::view::View;
-use super::whole_graphs::{GraphCopy, WholeGraphs};
+use super::whole_graphs::WholeGraphs;
 use super::{
     Existence, GraphDigest, UpdateRequest, Updated, graph_name, reads, rights, spooled, transfer, union,
 };
@@ -218,8 +218,7 @@ async fn run_operation(
                                 && request.rights.read.allows(graph_name(to)))
                         && !reduces_named_graph(node, request, changes, seen).await?;
                 if is_harmless {
-                    let moved = Vec::from_iter((*kind == Transfer::Move).then(|| from.clone().into()));
-                    seen.trail.note(moved, vec![(Source::Missing(Missing::Graph(from.clone())), to.clone())]);
+                    Box::pin(staging::follow_skipped(node, request, *kind, from, to, changes, seen)).await?;
                     return Ok(index + 1 + transfer::step_count(*kind));
                 }
                 return Err(Error::Invalid(match is_default {
@@ -243,17 +242,8 @@ async fn run_operation(
             // A lone insert replaces nothing.
             if request.update.operations.len() > 1 || !delete.is_empty() {
                 let whole = WholeGraphs::read_by(pattern, using.as_deref());
-                let mut filled = Vec::new();
-                for GraphCopy { from, to, is_excluded } in whole.copied_by(insert) {
-                    let exists = transfer::is_step(&request.update.operations, index)
-                        || !is_excluded
-                            && has_solution(node, request, &any_triple_of(&from), changes, seen).await?;
-                    filled.push((
-                        if exists { Source::Graph(from) } else { Source::Missing(Missing::Graph(from)) },
-                        to,
-                    ));
-                }
-                seen.trail.note(whole.cleared_by(delete), filled);
+                Box::pin(staging::follow(node, request, index, &whole, (delete, insert), changes, seen))
+                    .await?;
             }
             let templates = Templates::new(delete, insert, reads::calls_service(pattern));
             let reads = reads::reads_of(pattern, using.as_deref());
@@ -372,7 +362,7 @@ async fn confirm_reads(node: &Node, seen: Seen, changes: &Changes, request: &Upd
 }
 
 /// Whether `pattern` matches after the `changes` so far. It counts as read.
-async fn has_solution(
+pub(super) async fn has_solution(
     node: &Arc<Node>,
     request: &UpdateRequest,
     pattern: &GraphPattern,

@@ -60,11 +60,6 @@ pub(super) fn reduced_by_expanded(operations: &[Operation]) -> FxHashSet<GraphTa
 
 /// The graphs from which `operation` removes triples that it does not list.
 fn reduced_graphs(operation: &Operation) -> Vec<GraphTarget> {
-    let target_of = |graph: &GraphNamePattern| match graph {
-        GraphNamePattern::NamedNode(iri) => GraphTarget::NamedNode(iri.clone()),
-        GraphNamePattern::DefaultGraph => GraphTarget::DefaultGraph,
-        GraphNamePattern::Variable(_) => GraphTarget::NamedGraphs,
-    };
     match operation {
         Operation::Clear { graph, .. } | Operation::Drop { graph, .. } => vec![graph.clone()],
         Operation::DeleteInsert { delete, .. } => {
@@ -96,6 +91,15 @@ pub(super) fn is_step(operations: &[Operation], index: usize) -> bool {
         [.., Operation::Transfer { kind: Transfer::Add, from, to, .. }]
         | [.., Operation::Transfer { kind: Transfer::Copy | Transfer::Move, from, to, .. }, _] => from != to,
         _ => false,
+    }
+}
+
+/// The graphs that a template's quad may be in.
+pub(super) fn target_of(graph: &GraphNamePattern) -> GraphTarget {
+    match graph {
+        GraphNamePattern::NamedNode(iri) => GraphTarget::NamedNode(iri.clone()),
+        GraphNamePattern::DefaultGraph => GraphTarget::DefaultGraph,
+        GraphNamePattern::Variable(_) => GraphTarget::NamedGraphs,
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A clause that selects or computes triples is neither, since it may rightly find none.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use spargebra::algebra::{GraphPattern, GraphTarget, QueryDataset};
 use spargebra::term::{
     GraphName, GraphNamePattern, GroundQuadPattern, GroundTermPattern, NamedNodePattern, QuadPattern,
@@ -18,37 +18,50 @@ pub(super) struct GraphCopy {
     pub to: GraphName,
     /// The operation's dataset leaves `from` out.
     pub is_excluded: bool,
+    /// `from` is the default graph, which cannot be mistyped, in a `UNION` with others.
+    pub may_be_empty: bool,
 }
 
 /// The patterns of a `WHERE` clause that give a solution for each triple of a graph.
 pub(super) struct WholeGraphs<'a> {
     /// The graphs for each three variables. `None` is the dataset's default graph.
     patterns: FxHashMap<[&'a Variable; 3], Vec<Option<&'a NamedNodePattern>>>,
+    clause: &'a GraphPattern,
     using: Option<&'a QueryDataset>,
 }
 
 impl<'a> WholeGraphs<'a> {
     pub fn read_by(pattern: &'a GraphPattern, using: Option<&'a QueryDataset>) -> Self {
-        let (mut found, mut unseen) = (Vec::new(), vec![(pattern, None)]);
-        while let Some((pattern, graph)) = unseen.pop() {
+        let (mut found, mut unseen) = (Vec::new(), vec![(pattern, None, Vec::new())]);
+        while let Some((pattern, graph, mut projections)) = unseen.pop()
+            && found.len() < FOLLOWED_MAX
+        {
             match pattern {
                 GraphPattern::Bgp { patterns } if patterns.len() == 1 => {
                     let TriplePattern { subject, predicate, object } = &patterns[0];
-                    found.extend(variables_of(subject, predicate, object).map(|it| (it, graph)));
+                    found.extend(variables_of(subject, predicate, object).map(|it| (it, graph, projections)));
                 }
-                GraphPattern::Graph { name, inner } => unseen.push((inner, Some(name))),
-                GraphPattern::Union { left, right } => unseen.extend([(&**right, graph), (left, graph)]),
-                GraphPattern::Extend { inner, .. }
-                | GraphPattern::Project { inner, .. }
-                | GraphPattern::Distinct { inner } => unseen.push((inner, graph)),
+                GraphPattern::Graph { name, inner } => unseen.push((inner, Some(name), projections)),
+                GraphPattern::Union { left, right } => {
+                    unseen.extend([(&**right, graph, projections.clone()), (left, graph, projections)]);
+                }
+                GraphPattern::Project { inner, variables } => {
+                    projections.push(variables);
+                    unseen.push((inner, graph, projections));
+                }
+                GraphPattern::Extend { inner, .. } | GraphPattern::Distinct { inner } => {
+                    unseen.push((inner, graph, projections));
+                }
                 _ => {}
             }
         }
         let mut patterns = FxHashMap::<_, Vec<_>>::default();
-        for (variables, graph) in found.into_iter().take(FOLLOWED_MAX) {
-            patterns.entry(variables).or_default().push(graph);
+        for (variables, graph, projections) in found {
+            if projections.iter().all(|shown| variables.iter().all(|it| shown.contains(it))) {
+                patterns.entry(variables).or_default().push(graph);
+            }
         }
-        Self { patterns, using }
+        Self { patterns, clause: pattern, using }
     }
 
     /// The graphs from which this template deletes every triple.
@@ -80,6 +93,8 @@ impl<'a> WholeGraphs<'a> {
         });
         let copies = quads.flat_map(|(variables, to)| {
             self.sources(variables).map(move |(from, is_excluded)| GraphCopy {
+                may_be_empty: from == GraphName::DefaultGraph
+                    && self.patterns[&variables].iter().any(Option::is_some),
                 from,
                 to: to.clone(),
                 is_excluded,
@@ -88,9 +103,43 @@ impl<'a> WholeGraphs<'a> {
         copies.take(FOLLOWED_MAX).collect()
     }
 
+    /// Pairs each graph that the clause needs triples from with each that this template names.
+    pub fn selected_by(&self, insert: &[QuadPattern]) -> Vec<(GraphName, GraphName)> {
+        let (mut read, mut unseen) = (FxHashSet::default(), vec![(self.clause, None)]);
+        while let Some((pattern, graph)) = unseen.pop() {
+            match pattern {
+                GraphPattern::Bgp { patterns } if patterns.is_empty() => {}
+                GraphPattern::Bgp { .. } | GraphPattern::Path { .. } => _ = read.insert(graph),
+                GraphPattern::Graph { name, inner } => unseen.push((inner, Some(name))),
+                GraphPattern::Join { left, right } | GraphPattern::Union { left, right } => {
+                    unseen.extend([(&**left, graph), (right, graph)]);
+                }
+                GraphPattern::LeftJoin { left: inner, .. }
+                | GraphPattern::Minus { left: inner, .. }
+                | GraphPattern::Filter { inner, .. }
+                | GraphPattern::Extend { inner, .. }
+                | GraphPattern::Group { inner, .. }
+                | GraphPattern::OrderBy { inner, .. }
+                | GraphPattern::Project { inner, .. }
+                | GraphPattern::Distinct { inner }
+                | GraphPattern::Reduced { inner }
+                | GraphPattern::Slice { inner, .. } => unseen.push((inner, graph)),
+                _ => {}
+            }
+        }
+        let targets = FxHashSet::from_iter(insert.iter().filter_map(|quad| name_of(&quad.graph_name)));
+        let sources = read.into_iter().flat_map(|graph| self.graphs_of(graph)).take(FOLLOWED_MAX);
+        let pairs = sources.flat_map(|(from, _)| targets.iter().map(move |to| (from.clone(), to.clone())));
+        pairs.take(FOLLOWED_MAX).collect()
+    }
+
     /// The graphs that these variables range over, each with whether the dataset leaves it out.
     fn sources(&'a self, variables: [&'a Variable; 3]) -> impl Iterator<Item = (GraphName, bool)> + 'a {
-        self.patterns.get(&variables).into_iter().flatten().flat_map(|graph| match (graph, self.using) {
+        self.patterns.get(&variables).into_iter().flatten().flat_map(|&graph| self.graphs_of(graph))
+    }
+
+    fn graphs_of(&self, graph: Option<&NamedNodePattern>) -> Vec<(GraphName, bool)> {
+        match (graph, self.using) {
             (None, None) => vec![(GraphName::DefaultGraph, false)],
             (None, Some(dataset)) => {
                 dataset.default.iter().take(FOLLOWED_MAX).map(|iri| (iri.clone().into(), false)).collect()
@@ -100,7 +149,7 @@ impl<'a> WholeGraphs<'a> {
                 vec![(iri.clone().into(), named.is_some_and(|named| !named.contains(iri)))]
             }
             (Some(NamedNodePattern::Variable(_)), _) => Vec::new(),
-        })
+        }
     }
 }
 

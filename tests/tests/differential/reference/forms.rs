@@ -123,7 +123,7 @@ pub fn fails_to_refill(update: &Update, store: &Dataset, original: &Dataset, tra
         if let Operation::Clear { graph, .. } | Operation::Drop { graph, .. } = operation {
             steps.push(Step::Cleared(graph.clone()));
         }
-        let mut removal = operation.clone();
+        let (mut removal, mut is_skipped) = (operation.clone(), false);
         if let Operation::DeleteInsert { insert, pattern, .. } = &mut removal
             && let [quad] = &std::mem::take(insert)[..]
         {
@@ -142,7 +142,15 @@ pub fn fails_to_refill(update: &Update, store: &Dataset, original: &Dataset, tra
                     return true;
                 }
                 steps.extend((!is_itself).then_some(Step::Added { from, to, is_missing }));
+                is_skipped = is_missing;
             }
+        }
+        if let (Operation::DeleteInsert { insert, .. }, false) = (operation, is_skipped) {
+            steps.extend(insert.iter().filter_map(|quad| match &quad.graph_name {
+                GraphNamePattern::NamedNode(iri) => Some(Step::Filled(iri.clone().into())),
+                GraphNamePattern::DefaultGraph => Some(Step::Filled(GraphName::DefaultGraph)),
+                GraphNamePattern::Variable(_) => None,
+            }));
         }
         let after = |operation| apply(&Update { operations: vec![operation], ..update.clone() }, &store);
         let (Ok(reduced), Ok(updated)) = (after(removal), after(operation.clone())) else { return false };

@@ -12,7 +12,13 @@ pub struct Trail {
 
 pub(super) enum Step {
     Cleared(GraphTarget),
-    Added { from: GraphName, to: GraphName, is_missing: bool },
+    /// The template of an `INSERT` names this graph.
+    Filled(GraphName),
+    Added {
+        from: GraphName,
+        to: GraphName,
+        is_missing: bool,
+    },
 }
 
 impl Step {
@@ -22,7 +28,7 @@ impl Step {
             Self::Cleared(GraphTarget::NamedGraphs) => !graph.is_default_graph(),
             Self::Cleared(GraphTarget::DefaultGraph) => graph.is_default_graph(),
             Self::Cleared(GraphTarget::NamedNode(iri)) => *graph == iri.clone().into(),
-            Self::Added { .. } => false,
+            Self::Filled(_) | Self::Added { .. } => false,
         }
     }
 }
@@ -41,6 +47,12 @@ impl Trail {
         })
     }
 
+    /// Whether an `INSERT` has named `graph` between its last clear and the step `end`. Then it may be empty.
+    fn was_filled(&self, graph: &GraphName, end: usize) -> bool {
+        let mut since_clear = self.steps[..end].iter().rev().take_while(|step| !step.clears(graph));
+        since_clear.any(|step| matches!(step, Step::Filled(filled) if filled == graph))
+    }
+
     /// Looks back from the step `end` to the last clear of `graph`.
     fn lacks_part(&self, graph: &GraphName, end: usize, original: &Dataset) -> bool {
         let is_staging =
@@ -49,7 +61,8 @@ impl Trail {
             self.steps[..end].iter().enumerate().rev().take_while(|(_, step)| !step.clears(graph));
         since_clear.any(|(index, step)| match step {
             Step::Added { from, to, is_missing } if to == graph => {
-                *is_missing || is_staging(from) && self.lacks_part(from, index, original)
+                *is_missing && !self.was_filled(from, index)
+                    || is_staging(from) && self.lacks_part(from, index, original)
             }
             _ => false,
         })
