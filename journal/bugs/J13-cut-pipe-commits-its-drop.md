@@ -6,4 +6,5 @@
 - **Fix.** An update from a pipe that can remove any triple needs `--allow-removal`. A file or a terminal on standard input does not. An argument that a failed `$(…)` has cut before its `;` cannot be told from one that was typed.
 - **Test.** `a_piped_update_removes_nothing_without_the_users_word`. The whole updates of `an_update_whose_producer_dies_after_the_removal_is_not_sent` and `an_update_from_a_pipe_leaves_time_for_the_signal_that_may_have_ended_it` now pass the flag, and so must the control of the script that showed the bug.
 - **Cost.** Scripts that pipe removals must change. With the flag, a cut goes unseen as before.
-- **Why a cut argument stays open.** `hexad update "$(producer)"` starts after the producer has ended, with the same arguments, environment and files as a typed `hexad update 'DROP GRAPH <g>'`. So any rule that refuses the one refuses the other. Asking for the flag on every argument would break each script that removes anything, and a script that passes it is cut as before.
+- **Why a cut argument stays open.** `hexad update "$(producer)"` starts after the producer has ended, with the same arguments, environment and files as a typed `hexad update 'DROP GRAPH <g>'`. So any rule that refuses the one refuses the other.
+- **A fix left to try.** Ask for the flag on arguments too, as on pipes. That breaks each script that removes anything by an argument, and one that passes the flag is cut as before. So the bug is open by a choice of compatibility, and not because no fix exists.
