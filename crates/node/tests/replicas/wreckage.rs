@@ -190,6 +190,10 @@ impl Scene {
                     "{node}:{file}:{}",
                     ["flip", "flip", "hole", "zero", "cut", "rm"][how as usize]
                 ));
+                // Its copy would make up for any damage to the note.
+                if file.ends_with("/synced") {
+                    world.disk(node).edit(file.replace("/synced", "/last-synced"), Vec::clear);
+                }
                 if how == 5 {
                     let disk = world.start(node).disk;
                     disk.remove(file).and_then(|()| disk.sync_dir(file.rsplit_once('/').unwrap().0)).unwrap();
