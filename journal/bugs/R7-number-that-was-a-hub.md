@@ -21,7 +21,7 @@ A hash of the id would have changed no routing. But a date or a donor's number i
 
 **Fix for bands.** A purge replaces every prefix by its length, last byte and hash, which give each term the same bucket. To drop an unused band would move later terms, and the nodes of one query would disagree on their buckets.
 
-**What is left.** The hash can confirm a guessed namespace. By reading: a disk from before the purge that has learnt the new layout, has not caught up, and is then recovered alone with `--roll-back`, has the deleted triples again but does not find them by that number.
+**What is left.** The hash can confirm a guessed namespace. The fix also caused [a wrong answer after a recovery](old-disk-recovered-without-its-hub.md), which is fixed.
 
 **Cost.** If such a hub must go while a member is away, the others trim their logs only after it is back. With hashed bands, finding a term's band is a pass over the list and not a binary search; this was not measured. Backups with hashed bands need format 16.
 

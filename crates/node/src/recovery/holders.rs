@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 
 use hexad_log::recovery::Entries;
 use hexad_model::{
-    BUCKETS, Commit, Copies, Error, Member, NodeId, RaftTerms, Result, Shard, ShardId, Timeline,
+    BUCKETS, Commit, Copies, Error, Id, Member, NodeId, RaftTerms, Result, Shard, ShardId, Timeline,
 };
 use hexad_store::Retained;
 
@@ -28,6 +28,8 @@ pub(super) struct Holder {
     /// The last commit that the store has synced.
     pub durable: Commit,
     pub retained: Retained,
+    /// Those that its entries show, if [the layout may lack some](Target::has_erased_hubs).
+    pub inline_hubs: Vec<Id>,
     /// What the recovery replays into the store, in order, to bring it to where the kept log begins, or all the way.
     pub bridges: Vec<Bridge>,
 }
@@ -58,6 +60,8 @@ pub(super) struct Target<'a> {
     /// Whether the recovery itself takes every store to the commit, and then puts all hubs' entries with their subjects.
     /// It does not matter then where a store had them.
     pub spreads_hubs: bool,
+    /// Whether a later purge has taken hubs out of the layout, of which the commit may still have entries.
+    pub has_erased_hubs: bool,
     pub members: &'a [Member],
     pub copies: &'a Copies,
     pub timeline: &'a Timeline,
@@ -172,7 +176,7 @@ impl Target<'_> {
 
     /// A log that has never been trimmed holds the whole shard, unless a bulk load went around it.
     fn empty_holder(&self, shard: &Shard) -> Option<Holder> {
-        let (voter, _) = self.log?;
+        let (voter, _) = self.log.filter(|_| !self.has_erased_hubs)?;
         let nodes = shard.serving().chain([voter]);
         nodes.filter(|&node| self.members.iter().any(|member| member.id == node)).find_map(|node| {
             let bridges = self.replay_from(0, shard.id, &self.reports[&node]).ok()?;
@@ -182,6 +186,7 @@ impl Target<'_> {
                 folder: None,
                 durable: 0,
                 retained: Retained::default(),
+                inline_hubs: Vec::new(),
                 bridges,
             })
         })
@@ -202,7 +207,12 @@ impl Target<'_> {
         } else {
             self.replay_from(durable, shard, report)?
         };
-        Ok(Holder { node, shard, folder, durable, retained: store.retained.clone(), bridges })
+        let inline_hubs = match &store.inline_hubs {
+            _ if !self.has_erased_hubs => Vec::new(),
+            Some(hubs) if bridges.is_empty() => hubs.clone(),
+            _ => return Err("cannot tell which hubs a later purge has erased".into()),
+        };
+        Ok(Holder { node, shard, folder, durable, retained: store.retained.clone(), inline_hubs, bridges })
     }
 
     /// What the recovery must replay into a store at `durable`. It works backwards from the kept log.

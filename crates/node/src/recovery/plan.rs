@@ -494,11 +494,13 @@ impl<'a> Survivors<'a> {
         };
         let mut copies = newest.placement.copies.clone();
         copies.retain(|node| members.iter().any(|member| member.id == node));
+        let has_erased_hubs = cut.commit < newest.hubs.known_from();
         let mut target = Target {
             commit: cut.commit,
             log,
             is_salvaged: matches!(cut.source, Source::Salvage(..)),
-            spreads_hubs: false,
+            spreads_hubs: has_erased_hubs,
+            has_erased_hubs,
             members: &candidates,
             copies: &copies,
             timeline: &latest.timeline,
@@ -517,14 +519,15 @@ impl<'a> Survivors<'a> {
         };
         let shards = holders.chunk_by(|a, b| a.shard == b.shard).map(shard).collect();
 
-        // A hub's history is in every later layout.
+        // A hub's history is in every later layout, until a purge erases it.
+        let always = Hub { spreading_from: FOUNDING_VERSION, spread_from: Some(FOUNDING_VERSION) };
         let mut hubs = Hubs::default();
         hubs.erase(&[], newest.hubs.known_from().min(cut.commit));
         for (object, hub) in newest.hubs.iter().filter(|(_, hub)| hub.spreading_from <= cut.commit) {
             let spread_from = hub.spread_from.filter(|&from| from <= cut.commit);
-            let always = Hub { spreading_from: FOUNDING_VERSION, spread_from: Some(FOUNDING_VERSION) };
             hubs.insert(object, if spreads_hubs { always } else { Hub { spread_from, ..hub } });
         }
+        holders.iter().flat_map(|it| &it.inline_hubs).for_each(|&object| hubs.insert(object, always));
         let mut placement = Placement::new(members, shards);
         placement.copies = copies;
         // No zone is given up by an order from a time when there were more.

@@ -93,6 +93,9 @@ pub(super) struct StoreReport {
     /// Whether its repair cannot tell which entries of hubs were its own. It is then of use only to a plan that
     /// [spreads the hubs](super::holders::Target::spreads_hubs) in every store.
     pub misplaces_hubs: bool,
+    /// As [`ShardStore::foreign_inline_objects`]. `None` if the store is damaged.
+    #[serde(default)]
+    pub inline_hubs: Option<Vec<Id>>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -225,6 +228,7 @@ fn inspect_store(
         highest_ids,
         repairable_damage,
         misplaces_hubs,
+        inline_hubs: None,
     })
 }
 
@@ -239,5 +243,6 @@ fn report_on_sound(folder: Folder, store: &ShardStore) -> Result<StoreReport> {
         highest_ids: store.highest_ids()?,
         repairable_damage: None,
         misplaces_hubs: false,
+        inline_hubs: Some(store.foreign_inline_objects()?),
     })
 }

@@ -13,6 +13,7 @@
 
 mod catch_up;
 mod dictionary;
+mod foreign_objects;
 mod hubs;
 mod majority;
 mod patch;

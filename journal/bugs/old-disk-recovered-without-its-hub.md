@@ -1,0 +1,15 @@
+# A recovered old disk missed the triples of an erased hub
+
+**Found by** the tester of the fix for [R7](R7-number-that-was-a-hub.md), which caused it.
+
+**How it showed.** A number was a hub, and was deleted and purged. A node came back with a disk from before that, and saved the new layout. The other zones were lost while it copied. After `recover --roll-back`, `?s ?p NUMBER` found 357 triples, and a scan 3,000.
+
+**Cause.** The recovery took the hubs from a layout that no longer had this one, although its entries were with their subjects.
+
+**Fix.** Each store's report lists the inline objects on its object side that belong to other shards. Only a hub has such entries. If the commit to go on from is before `Hubs::known_from`, those become hubs again, and all hubs are spread. To refuse the commit was simpler, but would give up the only copy that is left.
+
+**What is left.** A damaged store gives no such list, so it cannot be recovered at such a commit.
+
+**Test.** `tests/known_bugs/fixed/R7-old-disk-recovered-without-its-hub.py`.
+
+**Cost.** Every recovery reads one ordering of each store once more. That was not measured.
