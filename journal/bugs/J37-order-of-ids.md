@@ -10,4 +10,4 @@
 
 **Tests.** history: `the_order_of_a_patch_does_not_tell_which_terms_a_hidden_graph_had_first`, and `tests/known_bugs/fixed/J37-order-of-a-services-values.py`.
 
-**Cost.** Its streamed patches begin late, and beyond 32,768 changes need room in the spools. Its requests to a `SERVICE` come from one shard, one at a time. Time, memory and commit numbers still depend on hidden graphs.
+**Cost.** Its streamed patches begin late, and beyond 32,768 changes use [what room the spools have](streamed-patch-needs-spools.md). Its requests to a `SERVICE` come from one shard, one at a time. Time, memory and commit numbers still depend on hidden graphs.

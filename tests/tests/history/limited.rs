@@ -287,3 +287,26 @@ fn the_revert_of_an_idle_write_is_refused_as_that_of_a_hidden_one_is() {
     cluster.token = admin;
     assert_eq!(revert(&cluster, idle).0, 204);
 }
+
+#[test]
+fn a_streamed_patch_needs_no_room_in_the_spools() {
+    const COUNT: usize = 300_000;
+    for spool_bytes in ["1", "2000000"] {
+        let (builder, admin) = Cluster::builder().nodes(1).memory("128MiB").asking_for_tokens();
+        let mut cluster = builder.set("http.spool_bytes_max", spool_bytes).start();
+        cluster.token = Some(admin);
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("open.nq");
+        let quad = |it| format!("<urn:s{}> <urn:p> <urn:o{}> <urn:open> .", it / 1000, it % 1000);
+        let mut quads = Vec::from_iter((0..COUNT).map(quad));
+        std::fs::write(&path, quads.join("\n") + "\n").unwrap();
+        run(&cluster, &["load", path.to_str().unwrap()]).unwrap();
+        cluster.token = token(&cluster, "ann", &["--write-graph", "urn:open"]);
+        let reply = cluster.request(1, "GET", "/changes?after=0&stream=true&timeout=300").send().ok();
+        let text = reply.text();
+        let mut added = Vec::from_iter(text.lines().filter_map(|it| it.strip_prefix("A ")));
+        added.sort_unstable();
+        quads.sort_unstable();
+        assert!(added == quads && text.ends_with("TC .\n"), "it has {} changes", added.len());
+    }
+}

@@ -113,16 +113,17 @@ impl<'a> Changes<'a> {
         Ok(Self::new(node, commits, graphs, node.history_readers.write_turn().await?))
     }
 
-    fn new(
-        node: &'a Node,
-        commits @ [after, through, _]: [Commit; 3],
-        graphs: &'a AllowedGraphs,
-        _turn: ReaderTurn<'a>,
-    ) -> Self {
-        let placement = &node.log().layout().placement;
-        let unread =
+    fn new(node: &'a Node, commits: [Commit; 3], graphs: &'a AllowedGraphs, _turn: ReaderTurn<'a>) -> Self {
+        let mut changes = Self { node, commits, graphs, ignored: &[], unread: Vec::new(), _turn };
+        changes.rewind();
+        changes
+    }
+
+    /// Makes all of them unread.
+    pub fn rewind(&mut self) {
+        let ([after, through, _], placement) = (self.commits, &self.node.log().layout().placement);
+        self.unread =
             placement.shards().iter().filter(|_| after < through).map(|shard| (shard.id, None)).collect();
-        Self { node, commits, graphs, ignored: &[], unread, _turn }
     }
 
     /// These commits do not count as having overwritten a change.

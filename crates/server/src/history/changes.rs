@@ -110,13 +110,8 @@ async fn write_patch(
     destination: &mut Destination,
 ) -> Result<Vec<u8>> {
     let mut chunk = b"TX .\n".to_vec();
-    while let Some(shuffle) = &mut shuffle
-        && let Some(batch) = changes.next().await?
-    {
-        shuffle.add(batch).await?;
-    }
     while let Some(batch) = match &mut shuffle {
-        Some(shuffle) => shuffle.next().await?,
+        Some(shuffle) => shuffle.next(&mut changes).await?,
         None => changes.next().await?,
     } {
         let (mut rest, mut step) = (&batch[..], batch.len());
