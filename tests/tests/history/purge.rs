@@ -377,7 +377,9 @@ fn nor_do_large_updates_or_those_that_read_their_own_changes_store_erased_text()
         (format!("{} ; INSERT DATA {{ {new} }}", large("DELETE", new)), "1"),
         (large("DELETE", new), "0"),
     ] {
-        cluster.update(1, &request).ok();
+        let before = update(&cluster, "CLEAR DEFAULT");
+        let commits = update(&cluster, &request) - before;
+        assert!(commits > 1 || !request.contains(&many), "a large update opens a load before it commits");
         assert_eq!(cluster.select(1, COUNT)[0][0], count);
     }
     cluster.down();

@@ -52,6 +52,7 @@ pub(super) async fn run(
     let held_bytes = if pool == Pool::Query { request.held_bytes } else { 0 };
     let allowance = Allowance::new(&node.env().memory, pool, held_bytes);
     let mut changes = Changes::new(allowance, node.env().random.u128());
+    changes.spooled = spooled::Spooled::new(request, conflicts);
     let mut seen = Seen::default();
     // When the client hangs up, this future is dropped, and that stops the work on other threads too.
     let cancel = CancelOnDrop::default();
@@ -126,7 +127,7 @@ pub(super) async fn run(
     }
     let (commit, counts) = match document {
         Some(staged) => Box::pin(staged.commit(&write)).await?,
-        None => spooled::commit(node, write, spooled, allowance, conflicts).await?,
+        None => spooled::commit(node, write, spooled, allowance).await?,
     };
     Ok(Updated { commit, was_graph_empty, counts })
 }
@@ -251,8 +252,14 @@ async fn run_operation(
             let view = view.with_base(base_iri.as_ref());
             let (room_bytes, spool) =
                 (room_bytes(node, request, index, changes, seen), changes.spooled.spool.take());
-            let fill =
-                Fill { node, request, templates: &templates, room_bytes, spool: OnceCell::new_with(spool) };
+            let fill = Fill {
+                node,
+                request,
+                templates: &templates,
+                room_bytes,
+                numbering: changes.spooled.numbering,
+                spool: OnceCell::new_with(spool),
+            };
             let needs_distinct =
                 !templates.counts_duplicates() && !filling::are_distinct(pattern, &templates.variables);
             let (filling, patterns) = futures::try_join!(

@@ -9,12 +9,15 @@ use hexad_model::{Commit, Error, GraphTarget, Id, Quad, Result};
 use hexad_store::ChangeCounts;
 use rustc_hash::FxHashSet;
 
+use super::UpdateRequest;
 use super::changes::Allowance;
+use crate::write::Numbering;
 use crate::{Node, Spool, WriteRequest};
 
 /// With more of them, the changes may be anywhere.
 const PLACES_MAX: usize = 1024;
-const CONFLICTS_BEFORE_NUMBERING: usize = 2;
+/// Each attempt may leave out other terms that are then stored, such as a `UUID()` that it both deletes and inserts.
+const CONFLICTS_BEFORE_NUMBERING: usize = 3;
 
 /// The predicate and the graph of some quads. `None` stands for any.
 pub(super) type Place = (Option<Id>, Option<Id>);
@@ -22,6 +25,7 @@ pub(super) type Place = (Option<Id>, Option<Id>);
 #[derive(Default)]
 pub(super) struct Spooled {
     pub spool: Option<Spool>,
+    pub numbering: Numbering,
     /// Since the spool's last step.
     pub later_clears: Vec<GraphTarget>,
     pub has_deletes: bool,
@@ -29,6 +33,15 @@ pub(super) struct Spooled {
 }
 
 impl Spooled {
+    pub fn new(request: &UpdateRequest, conflicts: usize) -> Self {
+        // A second attempt would tell a limited token that no hidden graph has the term.
+        let numbering = match request.rights.read.is_all() && conflicts < CONFLICTS_BEFORE_NUMBERING {
+            true => Numbering::Inserted,
+            false => Numbering::All,
+        };
+        Self { numbering, ..Self::default() }
+    }
+
     pub fn note_places(&mut self, places: impl IntoIterator<Item = Place>) {
         for place in places {
             self.places.insert(if self.places.len() < PLACES_MAX { place } else { (None, None) });
@@ -66,9 +79,9 @@ pub(super) async fn commit(
     write: WriteRequest,
     spooled: Spooled,
     mut allowance: Allowance,
-    conflicts: usize,
 ) -> Result<(Commit, Option<ChangeCounts>)> {
     let counts = ChangeCounts { deletes: write.deletes.len() as u64, inserts: write.inserts.len() as u64 };
+    let open = |held_bytes| Box::pin(Spool::open_beside(node, held_bytes, spooled.numbering, write.deadline));
     let spool = match spooled.spool {
         Some(spool) => spool,
         None if node
@@ -76,35 +89,29 @@ pub(super) async fn commit(
             .logged_quads_max
             .is_some_and(|max| write.deletes.len() + write.inserts.len() > max) =>
         {
-            Box::pin(Spool::open(node, write.deadline)).await?
+            open(0).await?
         }
         None => match node.commit(&write).await {
             // It is too large for one record.
             Err(Error::OverBudget(_)) if counts != ChangeCounts::default() => {
                 allowance.release_copies();
-                Box::pin(Spool::open_beside(node, allowance.request_bytes(), write.deadline)).await?
+                open(allowance.request_bytes()).await?
             }
             outcome => return outcome.map(|(commit, ids)| (commit, ids.and(Some(counts)))),
         },
     };
     // Boxed, or every small update's future would be as large.
-    Box::pin(commit_as_load(spool, &spooled.later_clears, write, conflicts)).await
+    Box::pin(commit_as_load(spool, &spooled.later_clears, write)).await
 }
 
 async fn commit_as_load(
     mut spool: Spool,
     clears: &[GraphTarget],
     mut write: WriteRequest,
-    conflicts: usize,
 ) -> Result<(Commit, Option<ChangeCounts>)> {
     let (deletes, inserts) = (std::mem::take(&mut write.deletes), std::mem::take(&mut write.inserts));
     spool.add_changes(write.terms.terms(), clears, &deletes, &inserts).await?;
     drop((deletes, inserts));
     let staged = spool.stage().await?;
-    match staged.commit(&write.without_unused_terms()).await {
-        Err(Error::Conflict(_)) if conflicts >= CONFLICTS_BEFORE_NUMBERING => {
-            Err(staged.secure_next_attempt().await)
-        }
-        outcome => outcome,
-    }
+    staged.commit(&write.without_unused_terms()).await
 }

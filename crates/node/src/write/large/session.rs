@@ -9,7 +9,7 @@ use hexad_runtime::{Memory, Pool, Reservation, Task};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::terms::Absent;
+use super::terms::{Absent, Numbering};
 use crate::Node;
 use crate::load::Call;
 
@@ -30,6 +30,7 @@ pub(super) struct Session {
     pub layout: Arc<Layout>,
     pub deadline: Instant,
     pub memory: Reservation,
+    pub numbering: Numbering,
     /// The terms whose deletes have been left out.
     pub absent: Absent,
     _heartbeat: Task<()>,
@@ -53,7 +54,12 @@ async fn reserve(memory: &Memory, held_bytes: usize) -> Result<Reservation> {
 }
 
 impl Session {
-    pub async fn open(node: &Arc<Node>, held_bytes: usize, deadline: Instant) -> Result<Self> {
+    pub async fn open(
+        node: &Arc<Node>,
+        held_bytes: usize,
+        numbering: Numbering,
+        deadline: Instant,
+    ) -> Result<Self> {
         let (env, log) = (node.env(), node.log());
         let require = log.layout().format.require(StagedChanges::SINCE, "an update of this size");
         require.map_err(|error| Error::OverBudget(error.to_string()))?;
@@ -78,6 +84,7 @@ impl Session {
             layout: log.layout(),
             deadline,
             memory,
+            numbering,
             absent: Absent::new(node),
             _heartbeat,
             _turn,

@@ -216,16 +216,6 @@ impl StagedWrite {
         }
     }
 
-    /// After several conflicts. If others are storing the very terms that it left out, every attempt might fail.
-    pub(crate) async fn secure_next_attempt(&self) -> Error {
-        let session = &*self.session.0;
-        let absent = session.absent.united_with(&Absent::new(&session.node));
-        match terms::find(session, &absent).await {
-            Ok((ids, _)) if ids.iter().any(Option::is_some) => self.give_up_on(&absent).await,
-            _ => conflict(),
-        }
-    }
-
     /// Numbers the `absent` terms after all, so that the next attempt need not vouch for them.
     async fn give_up_on(&self, absent: &TermList) -> Error {
         terms::intern(&self.session.0, absent).await.err().unwrap_or_else(conflict)

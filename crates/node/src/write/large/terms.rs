@@ -17,6 +17,15 @@ const RECORD_PARTS: usize = 2;
 /// Of an absent term: in a list that grows, and in the commit's.
 const TERM_COPIES: usize = 3;
 
+/// Which new terms a large write numbers.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Numbering {
+    #[default]
+    All,
+    /// It is a conflict if one of the others gets an id before the commit, even from this write.
+    Inserted,
+}
+
 /// Terms that had no id, and have been given none.
 pub(super) struct Absent(Mutex<(Placeholders, Reservation)>);
 
@@ -55,8 +64,8 @@ struct Needs {
 }
 
 impl Needs {
-    fn new(Session { node, layout, .. }: &Session, terms: &TermList, least: Need) -> Option<Self> {
-        if layout.purge.is_blank() || layout.format < Format::V16 {
+    fn new(Session { node, layout, numbering, .. }: &Session, terms: &TermList, least: Need) -> Option<Self> {
+        if *numbering == Numbering::All || layout.purge.is_blank() || layout.format < Format::V16 {
             return None;
         }
         let hides_graphs = layout.tokens.values().any(|token| !token.graphs.read.is_all())
