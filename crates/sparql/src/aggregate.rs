@@ -123,16 +123,12 @@ impl Sum {
 
     /// Adds it before the `floats` are rounded, since it may cancel most of them.
     fn added_to(&self, mut floats: ExactSum) -> Option<Number> {
-        if let Self::Short(Number::Integer(integer)) = self {
-            floats.add_integer(*integer);
-        } else {
-            // A decimal is promoted first, so that `0.1` cancels `-0.1e0`.
-            let zero = Meaning::Number(floats.typed(0.0));
-            let Value::Number(promoted) = Arithmetic::Add.apply(self.value().meaning(), zero).ok()?? else {
-                return None;
-            };
-            floats.add(promoted, 1);
-        }
+        // It is promoted first, as by `+`, so that `0.1` cancels `-0.1e0`.
+        let zero = Meaning::Number(floats.typed(0.0));
+        let Value::Number(promoted) = Arithmetic::Add.apply(self.value().meaning(), zero).ok()?? else {
+            return None;
+        };
+        floats.add(promoted, 1);
         Some(floats.total())
     }
 

@@ -42,13 +42,6 @@ impl ExactSum {
         }
     }
 
-    /// The type of the total stays as it is.
-    pub fn add_integer(&mut self, integer: i128) {
-        let (sign, magnitude) = (integer.signum() as f32, integer.unsigned_abs());
-        self.add(Number::Float(sign), magnitude as u64);
-        self.add(Number::Float(sign * power_of_two(64) as f32), (magnitude >> 64) as u64);
-    }
-
     pub fn merge(&mut self, other: &Self) {
         self.has_double |= other.has_double;
         self.not_finite += other.not_finite;
