@@ -15,10 +15,11 @@ use crate::answer::Question;
 use crate::parameters::{Parameters, header_list, own_url};
 use crate::results::{Format, ResultWriter, Shape};
 use crate::running::{Job, Kind};
-use crate::{Problem, Server, negotiation};
+use crate::{Problem, Server, conditions, negotiation};
 
 /// `formats` are the values of the request's `format`.
 pub fn service(server: &Server, headers: &HeaderMap, formats: &[String]) -> Result<Response, Problem> {
+    conditions::refuse_if_match(headers)?;
     let endpoint = own_url(server, headers, "/sparql")?;
     let union = if server.settings.union_default_graph { "sd:feature sd:UnionDefaultGraph ;" } else { "" };
     let turtle = format!(
@@ -80,6 +81,7 @@ pub async fn void(server: &Arc<Server>, head: &Parts) -> Result<Response, Proble
                 BIND(IRI(CONCAT('#class-', MD5(STR(?class)))) AS ?byClass)
             }
         }";
+    conditions::refuse_if_match(&head.headers)?;
     let (arrived, mut parameters) = (Instant::now(), Parameters::of_url(head)?);
     let deadline = server.deadline(arrived, parameters.take_timeout()?);
     let base = own_url(server, &head.headers, head.uri.path())?;

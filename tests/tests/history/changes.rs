@@ -220,7 +220,9 @@ fn a_condition_on_what_has_no_entity_tag_is_refused() {
             assert_eq!(status(method, path, name, "\"1\""), 400, "{method} {path} with {name}");
         }
     }
-    for path in ["/tags", "/changes?after=0", "/log", "/sparql?query=ASK%7B%7D"] {
+    for path in
+        ["/tags", "/changes?after=0", "/log", "/sparql?query=ASK%7B%7D", "/sparql", "/.well-known/void"]
+    {
         assert_eq!(status("GET", path, "If-Match", "\"1\""), 400, "{path}");
         assert_eq!(status("GET", path, "If-Match", "*"), 200, "{path}");
         assert_eq!(status("GET", path, "If-None-Match", "\"1\""), 200, "{path}");
