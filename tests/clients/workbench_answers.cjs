@@ -194,6 +194,18 @@ const checks = {
     await page.locator(".of-labels").waitFor({ state: "detached" });
   },
 
+  async theFilterForgetsALabelThatHasChanged(page) {
+    const label = (text) => `DATA { GRAPH <urn:w:tubes> { <urn:w:renamed> <http://schema.org/name> "${text}" } }`;
+    await send({ update: `INSERT ${label("Byzantium")}` });
+    await run(page, "SELECT (<urn:w:renamed> AS ?s) {}");
+    await outcome(page, "Byzantium");
+    await send({ update: `DELETE ${label("Byzantium")}; INSERT ${label("Istanbul")}` });
+    await run(page, `SELECT ?s { { VALUES ?s { <urn:w:renamed> } } UNION { ${numbers(3000)} BIND(IRI(CONCAT("urn:a", STR(?n))) AS ?s) } } ORDER BY ?s`);
+    await outcome(page, "urn:a0");
+    await page.fill(`${TAB} .tableFilter`, "istanbul");
+    await see(page, `${TAB} tbody tr:only-child`, "Istanbul");
+  },
+
   async aHugeBlankNodeIsNotFetched(page) {
     const bodies = [];
     page.on("response", (response) => response.url().includes("/sparql") && bodies.push(response.text().catch(() => "")));

@@ -47,10 +47,10 @@ export class LongAnswer {
     return new Promise((resolve, reject) => this.#waiting.push({ resolve, reject }));
   }
 
-  /** Gives the worker the labels of all its IRIs, by one query at a time. It says whether there were any. */
+  /** Gives the worker the labels of all its IRIs, by one query at a time. It says whether it or the page had any. */
   async learnLabels() {
     this.hasSoughtLabels = true;
-    for (let [found, hasAny] = [new Map(), false]; ; hasAny ||= found.size > 0) {
+    for (let [found, hasAny] = [new Map(), labels.size > 0]; ; hasAny ||= found.size > 0) {
       const iris = await this.ask(found);
       if (!iris) return hasAny;
       found = await labelsOf(iris, this.#closing.signal);

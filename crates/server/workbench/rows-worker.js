@@ -17,19 +17,37 @@ const names = { prefixes: {}, labels: new Map() };
 const sorted = rememberingLast(sortedRows);
 let matching = rememberingLast(matchingRows);
 const batches = batchesOfIris();
+/** The IRIs whose labels are the page's, which may be stale. Those serve only until all are fetched. @type {Set<string> | undefined} */
+let borrowed = new Set();
 
 addEventListener("message", ({ data }) => {
-  if (data instanceof Map) return (learn(data), postMessage(batches.next().value));
+  if (data instanceof Map) return postMessage(learn(data));
   if (typeof data !== "string") return postMessage(page(data));
   if (data) for (const line of data.split("\n")) lines.push(line);
   postMessage(null);
 });
 
-/** @param {Map<string, string>} labels */
+/** Takes the labels of one batch, and gives the next. @param {Map<string, string>} labels */
 function learn(labels) {
   for (const [iri, text] of labels) {
-    if (names.labels.get(iri) === text) continue;
     names.labels.set(iri, text);
+    borrowed?.delete(iri);
+  }
+  const { value: iris, done } = batches.next();
+  if (done) {
+    borrowed?.forEach((iri) => names.labels.delete(iri));
+    borrowed = undefined;
+  }
+  if (done || labels.size) matching = rememberingLast(matchingRows);
+  return iris;
+}
+
+/** @param {Map<string, string>} labels */
+function borrow(labels) {
+  for (const [iri, text] of labels) {
+    if (!borrowed || names.labels.has(iri)) continue;
+    names.labels.set(iri, text);
+    borrowed.add(iri);
     matching = rememberingLast(matchingRows);
   }
 }
@@ -50,7 +68,7 @@ function* batchesOfIris() {
 /** Each row begins with its number, and an unbound cell is "". @param {Page} request */
 function page({ variables, start, length, words, names: latestNames, sortBy, isDescending }) {
   names.prefixes = latestNames.prefixes;
-  learn(latestNames.labels);
+  borrow(latestNames.labels);
   const [order, isMatch] = [sorted(sortBy ?? ""), matching(words.trim().toLowerCase())];
   const rows = order.filter((row) => isMatch[row]);
   if (isDescending) rows.reverse();
