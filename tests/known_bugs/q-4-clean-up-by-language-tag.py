@@ -6,7 +6,10 @@ from harness import expect, main
 CONDITIONS = (
     'OPTIONAL { ?x :code ?tag } FILTER(?tag != "en-GB")',
     'FILTER(IF(?tag = "", "N/A", ?tag) != "en-GB")',
-    'VALUES ?wanted { "en_GB" } FILTER(!REGEX(?tag, REPLACE(?wanted, "_", "-")))',
+    'VALUES ?wanted { "en-GB" } FILTER(!REGEX(?wanted, ?tag))',
+    'VALUES ?wanted { "en-GB" } FILTER(!STRSTARTS(?wanted, ?tag))',
+    'FILTER(REPLACE(?tag, "-", "_") != "en_GB")',
+    'FILTER(!REGEX(?tag, IF(EXISTS { ?s a :German }, "de", "en-GB")))',
 )
 
 

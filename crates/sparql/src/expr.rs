@@ -317,7 +317,7 @@ impl Expr {
     }
 
     /// Counts the operators and operands, at any depth, that pass a test.
-    pub fn count(&self, test: fn(&Self) -> bool) -> usize {
+    pub fn count(&self, test: impl Fn(&Self) -> bool + Copy) -> usize {
         usize::from(test(self)) + self.operands().map(|operand| operand.count(test)).sum::<usize>()
     }
 

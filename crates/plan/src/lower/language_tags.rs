@@ -72,13 +72,16 @@ impl LanguageTags {
                 self.lower_beside_tag(pair)
             }
             Expr::Call(StrAfter | StrBefore, pair) if self.is_tag(&pair[0]) => self.lower_beside_tag(pair),
-            Expr::Call(Regex, arguments) if self.is_tag(&arguments[0]) => add_flag_i(arguments, 2),
-            Expr::Call(Replace, arguments) if self.is_tag(&arguments[0]) => add_flag_i(arguments, 3),
+            Expr::Call(Regex, arguments) if self.is_tag(&arguments[0]) => add_flag_i(self, arguments, 2),
+            Expr::Call(Regex, arguments) if text_of(&arguments[0]).is_some() => {
+                self.lower_beside_tag(arguments)
+            }
+            Expr::Call(Replace, arguments) if self.is_tag(&arguments[0]) => add_flag_i(self, arguments, 3),
             Expr::In(needle, list) if self.is_tag(needle) => list.iter_mut().for_each(lower),
             Expr::In(needle, list) if !list.is_empty() && list.iter().all(|it| self.is_tag(it)) => {
                 lower(needle)
             }
-            Expr::In(needle, list) if list.iter().any(|it| self.is_tag(it)) && can_repeat(needle) => {
+            Expr::In(needle, list) if list.iter().any(|it| self.is_tag(it)) && self.can_repeat(needle) => {
                 let (tags, others) = std::mem::take(list).into_iter().partition(|it| self.is_tag(it));
                 let mut lowered = needle.clone();
                 lower(&mut lowered);
@@ -86,6 +89,16 @@ impl LanguageTags {
             }
             _ => {}
         });
+    }
+
+    /// Whether a copy has the same value, and will hold no copies of its own.
+    fn can_repeat(&self, expr: &Expr) -> bool {
+        let makes_copies = |it: &Expr| match it {
+            Expr::In(_, list) => list.iter().any(|it| self.is_tag(it)),
+            Expr::Call(Function::Regex | Function::Replace, arguments) => self.is_tag(&arguments[0]),
+            _ => false,
+        };
+        expr.is_deterministic() && expr.count(|it| matches!(it, Expr::Exists(_)) || makes_copies(it)) == 0
     }
 
     fn lower_beside_tag(&self, pair: &mut [Expr]) {
@@ -133,19 +146,12 @@ fn lower(expr: &mut Expr) {
     }
 }
 
-/// Whether a copy has the same value, and holds no copies of its own.
-fn can_repeat(expr: &Expr) -> bool {
-    use Function::{Regex, Replace};
-    expr.is_deterministic()
-        && expr.count(|it| matches!(it, Expr::In(..) | Expr::Exists(_) | Expr::Call(Regex | Replace, _))) == 0
-}
-
-fn add_flag_i(arguments: &mut Vec<Expr>, position: usize) {
+fn add_flag_i(tags: &LanguageTags, arguments: &mut Vec<Expr>, position: usize) {
     // A class such as `[A-Z]` asks about case itself.
     let (pattern, classes) = (&arguments[1], ["[", r"\p", r"\P"]);
     let flag = match text_of(pattern) {
         Some(text) if !classes.iter().any(|it| text.contains(it)) => constant("i".into()),
-        None if !matches!(pattern, Expr::Constant(_)) && can_repeat(pattern) => {
+        None if !matches!(pattern, Expr::Constant(_)) && tags.can_repeat(pattern) => {
             let has = |it: &str| Expr::Call(Function::Contains, vec![pattern.clone(), constant(it.into())]);
             Expr::If(Box::new([
                 Expr::Or(classes.map(has).into()),
