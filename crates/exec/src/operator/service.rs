@@ -274,7 +274,7 @@ async fn fail_if_caused_by_values(
     for (keys, limit) in [(&keys[..], ""), (&[], " LIMIT 1")] {
         let mut grant = site.grant();
         let reserve = &mut |bytes| grant.reserve_required(bytes, "the answer of a SERVICE");
-        let (query, names) = query(site, &call.remote, keys, rows, terms, &[]);
+        let (query, names) = query(site, &call.remote, keys, rows, terms, &[])?;
         let answer = site.federation()?.select(endpoint, query + limit, names, reserve);
         match answer.try_for_each(|_| std::future::ready(Ok(()))).await {
             Ok(()) => {
@@ -303,7 +303,7 @@ fn query(
     rows: &Batch,
     terms: &RequestTerms,
     spellings: &[Spelling],
-) -> (String, Vec<String>) {
+) -> Result<(String, Vec<String>)> {
     let base =
         site.scope().expressions.base_iri.as_ref().map(|base| format!("BASE <{base}>\n")).unwrap_or_default();
     let row_number = row_number_name(&remote.pattern);
@@ -313,38 +313,15 @@ fn query(
         true => format!("FILTER(?{row_number} >= 0 || !sameTerm(\"a\", \"a\"^^{XSD_STRING})) "),
         false => String::new(),
     };
-    let filter = filter
-        + &spelling_filter(&row_number, spellings)
-        + &infinity_filter(&row_number, keys, rows, terms, spellings);
-    let query = format!("{base}SELECT * {{ {values}{{ {} }} {filter}}}", remote.pattern);
-    (query, remote.columns.iter().map(|column| column.name.clone()).chain([row_number]).collect())
-}
-
-/// Narrows the solutions for an [infinity](is_infinite), which is not sent as a value.
-fn infinity_filter(
-    row_number: &str,
-    keys: &[&RemoteColumn],
-    rows: &Batch,
-    terms: &RequestTerms,
-    spellings: &[Spelling],
-) -> String {
-    let mut filter = String::new();
-    for RemoteColumn { var, name, .. } in keys {
-        let has_one = |row| terms.inspect(rows, *var, row as usize, |term| term.is_some_and(is_infinite));
-        let positions = (0_isize..).zip(spellings).filter(|(_, it)| has_one(it.row));
-        let numbers = Vec::from_iter(positions.map(|(it, _)| format!("{it}, {}", -1 - it))).join(", ");
-        if !numbers.is_empty() {
-            filter += &format!(
-                "FILTER(?{row_number} NOT IN ({numbers}) || !BOUND(?{name}) || REGEX(STR(?{name}), \"^.?inf$\", \"i\")) "
-            );
-        }
-    }
-    filter
-}
-
-/// Virtuoso does not match one in a query with one that it has loaded from a file.
-fn is_infinite(term: TermRef<'_>) -> bool {
-    matches!(term.parts(), TermParts::Typed { value: "INF" | "+INF" | "-INF", .. })
+    let filter = filter + &spelling_filter(&row_number, spellings);
+    // Solutions that differ only in a `[]` must not pass for one that two spellings have found.
+    let (pattern, blanks) = match spellings.iter().any(|it| !it.capitalised.is_empty()) {
+        true => hexad_sparql::name_blank_nodes(&remote.pattern, &row_number)?,
+        false => (remote.pattern.clone(), Vec::new()),
+    };
+    let query = format!("{base}SELECT * {{ {values}{{ {pattern} }} {filter}}}");
+    let columns = remote.columns.iter().map(|column| column.name.clone());
+    Ok((query, columns.chain(blanks).chain([row_number]).collect()))
 }
 
 /// Makes a [`request`] when few others of the attempt are under way on this node, so that hundreds of tasks do not
@@ -447,7 +424,7 @@ async fn send(
     let text_bytes: usize = numbers.iter().map(|&row| terms.sent_size(keys.iter().copied(), row).bytes).sum();
     let mut grant = site.grant();
     grant.reserve_required(REQUEST_COPIES * text_bytes, "a request to a SERVICE")?;
-    let (query, names) = query(site, remote, keys, rows, terms, spellings);
+    let (query, names) = query(site, remote, keys, rows, terms, spellings)?;
     let mut pieces = site.federation()?.select(endpoint, query, names, reserve);
 
     let (mut piece_grant, batch_rows) = (site.grant(), site.batch_rows(0));
@@ -471,7 +448,7 @@ async fn send(
                 // The position after the last is that of the padding.
                 let position =
                     owner(&answer, solution).filter(|&it| it <= numbers.len()).ok_or_else(stray)?;
-                let ids = (0..remote.columns.len()).map(|it| id(solution, it));
+                let ids = (0..answer.width - 1).map(|it| id(solution, it));
                 if position < numbers.len() && found.seen.is_new(position, numbers[position], ids)? {
                     ours.push(numbers[position]);
                 }
@@ -584,7 +561,6 @@ impl Cells {
         let sent = term.filter(|term| match term.parts() {
             // Some engines match numbers by value, and this one equals none.
             TermParts::Blank(_) | TermParts::Typed { value: "NaN", .. } => false,
-            _ if is_infinite(*term) => false,
             TermParts::Simple(_) => self.strings.len() < ROW_STRINGS_MAX,
             // Another endpoint may have given an invalid term, which would fail the request, or of which we have only a stand-in.
             parts => parts.check_remote().is_ok(),
