@@ -170,7 +170,7 @@ fn solutions_that_differ_only_in_a_blank_node_of_the_pattern_all_count() {
 fn a_pattern_keeps_its_triples_when_its_blank_nodes_are_named() {
     for (pattern, named) in [
         ("_:a ?p [ ], _:a, '[]'@en-GB", "?b0 ?p ?b1 , ?b0 , '[]'@en-GB"),
-        ("[?p 1]. [?p 2] ?q 3", "?b0 ?p 1 . ?b1 ?p 2 . ?b1 ?q 3"),
+        ("[?p 1]. [?p 2;] ?q 3;", "?b0 ?p 1 . ?b1 ?p 2 . ?b1 ?q 3"),
         ("{ ?s ?p [?q [?r 1]]; ?p 2 }", "{ ?s ?p ?b1 ; ?p 2 . ?b0 ?r 1 . ?b1 ?q ?b0 }"),
     ] {
         let (text, _) = hexad_sparql::name_blank_nodes(pattern, "b").unwrap();

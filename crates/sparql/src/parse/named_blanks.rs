@@ -41,6 +41,9 @@ pub fn name_blank_nodes(pattern: &str, stem: &str) -> Result<(String, Vec<String
                 (true, false) => text.extend([&inside, " .", &variable]),
                 (false, _) => moved.extend([" .", &variable, &inside, " "]),
             }
+        } else if token.is(";") && (ends_statement(tokens.peek()?) || tokens.peek()?.is_any(&[";", "]"])) {
+            // It is left out, since Virtuoso refuses one before a dot.
+            text.push(' ');
         } else {
             text += &pattern[previous_end..token.at + token.text.len()];
         }
