@@ -34,6 +34,9 @@ It had eight cores of its own on a busy machine, and was built without LTO.
 | --- | --- | --- |
 | 5005 | 056c5d77 | **Two stops over the limit,** of 3.9 and 3.2 s, by its record. It was stopped during its last backup, so no answer was checked. |
 
-Seeds 2003 and 1003 were not run again, and nor was any after the fixes of [Y3](Y3-cold-connections.md).
+Seed 1003 was not run again, and nor was 5005 after the fixes of [Y3](Y3-cold-connections.md).
 
 **Test.** `tests/known_bugs/I1-a-fault-on-busy-cores.py` is expected to fail.
+
+**Seed 2003 ran once later, on 60217a5e, and failed.** Reads stopped for 2.47 s when a zone was killed, and for 2.42 s when one was paused. It broke no other promise.
+It was built without LTO. Its eight cores were its own during the faults, but the disk was shared with builds and other tests.

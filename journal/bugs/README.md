@@ -11,13 +11,13 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 | U5, U1 | fixed |
 | T9, T2 | fixed |
 | T10 | fixed, except for parts that 0.2.0 wrote |
-| J16 | fixed, except that an up-to-date copy that writes and backs up first takes the place |
+| J16 | fixed, except that an up-to-date copy that writes and backs up first takes the place. Left to try: once the original is refused, restores demand `--at` |
 | X1, J3, V5 | fixed |
 | X21, X22 | fixed, except by way of a staging graph: [tried, and undone](X21-staging-graph.md) |
-| J5, J12, J13, J14, J15 | fixed, except for J13 in an argument that was cut |
+| J5, J12, J13, J14, J15 | fixed, except for J13 in an argument that was cut. Left to try: the flag that pipes need |
 | J29, O2, J79 | fixed |
-| J1, U8, U7, U9, J11, J17, J7, J18 | J1, U8, U7, U9 and J11 are fixed. J17, J7 and J18 are partly fixed |
-| J8, J10, J19, J20, and J6's loss | checked by reading: the arguments hold, and J19 was fixed already. J8's window is 1 s, not 20. J20's loss of tags with a rebuilt side is not begun |
+| J1, U8, U7, U9, J11, J17, J7, J18 | J1, U8, U7, U9, J11 and J17 are fixed, the last not on a disk that stays full. J7 is open for a stalled disk, and one that has been full since 0.2.0. J18 is partly fixed |
+| J8, J10, J19, J20, and J6's loss | checked by reading: the arguments hold, and J19 was fixed already. J8's window is 1 s, not 20. J20's loss of tags and history is fixed |
 
 ## 2. An answer is wrong
 
@@ -26,47 +26,47 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 | U6, J6, J23, U4, T6, R5, S11 | fixed from format 16 on. For J23, a recovery still counts from its clock |
 | X2 | fixed for comparisons and `SERVICE`. For a tag that is joined, aggregated or concatenated: tried, and undone, since that fix deleted data |
 | Q1, Z1, Z2, Q2, Q3 | fixed |
-| J21, J25, J26 | J21 and J26 are fixed, with the limits in their files. J25 is not begun |
-| Q4, J22, J33 | Q4 and J33 are fixed. J22 is fixed unless the first page is costly to find |
+| J21, J25, J26 | fixed, with the limits in their files. J25 only from format 16 on |
+| Q4, J22, J33 | Q4 and J33 are fixed. J22 is fixed unless the first page is costly to find; a fix for that was tried, and made `LIMIT 10` time out |
 | S3, S13, J28, V3, R9 | S3, V3 and R9 are fixed. S13 and J28 are partly fixed |
 | W4 to W7, W15, W16 | fixed |
-| J30 to J32, J100 | J30 and J32 are reproduced, and not fixed. J100 is not reproduced, in one small run. J31 is not begun |
+| J30 to J32, J100 | J30 and J32 are partly fixed. J31 is reproduced: it has no fix for `LOAD`, and for `SERVICE` a count is left to try. J100 is not reproduced in eight runs, and its likeliest cause is fixed |
 
 ## 3. A door is open, or erased text stays
 
 | bugs | state |
 | --- | --- |
 | S15 | fixed, from `hexad cluster upgrade` on |
-| S19, S2, S5, S18, S20 | fixed, at a cost for limited tokens. S18 is open beside hidden loads and large updates |
+| S19, S2, S5, S18, S20 | fixed, at a cost for limited tokens. S18 is open beside writes that the log has forgotten, and loads of over 1,024 graphs |
 | S1, S21, S7, S8, J39, J42 | fixed |
 | S12, J41, S6 | fixed |
 | S4, S9, S14, S17 | fixed |
-| J34, R4, R6, R7 | J34 and R4 are fixed. R6 is fixed for small deletes. R7: tried, and undone, since erasing a hub could lose deletes |
-| J37, J43, J44 | J44 is fixed for the machine's role. The rest is not begun |
+| J34, R4, R6, R7 | J34, R4 and R7 are fixed. R6 is partly fixed |
+| J37, J43, J44 | J37 is fixed. J44 is fixed for the machine's role. J43 and J44's open load are reproduced, and no fix was tried |
 
 ## 4. The cluster stops, hangs, or passes its memory
 
 | bugs | state |
 | --- | --- |
 | R1, O3, R2 | fixed |
-| Y3 (J45), J69, J57 | J57 is fixed. Y3 and J69 are not begun |
+| Y3 (J45), J69, J57 | J57 is fixed. Y3 is fixed on one machine: 450 nodes held on eight cores, 700 overloaded them, and 1,000 were not founded. J69 is partly fixed |
 | Y1, Y2 | fixed |
 | V4, J61, J62 | V4 and J62 are fixed. J61 is fixed for plans, and open for the growth with each election |
 | T1 | fixed |
 | O1, O18, O16, O17, O15, Z3, U2, U3, U10 | fixed |
-| J47, R3, J49, V2, J58, R10, J46, J48, J50, J51 | J47, R3, V2, J58 and R10 are fixed, and J49 partly. J46, J48, J50 and J51 are not begun |
+| J47, R3, J49, V2, J58, R10, J46, J48, J50, J51 | J47, R3, V2, J58, R10 and J48 are fixed, and J49 partly. Of J51 only the 503 is. J50 is reproduced. J46 is unsettled |
 | S16, R11 | fixed. Of R11 only the mechanisms are tested |
-| J52 to J55, J59, J60 | not begun |
+| J52 to J55, J59, J60 | J52 is fixed from format 16 on. J53, J59 and J60 are partly fixed. J54 and J55: tried, and not adopted |
 
 ## 5. Other promises are broken
 
 | bugs | state |
 | --- | --- |
-| J65 to J68, J70 to J77 | J77 is partly fixed. The others are not begun |
-| T3, T11, Z10, Z9, Z4, T4, T8 | T3, T11, Z10, Z9 and Z4 are fixed. T4 and T8 are not begun |
-| X6 to X9, Z5 to Z8, S10 | fixed, except for Z7, which is not begun, and S10 for a `timeout` in a form |
-| W8 to W14, W17 to W20 | fixed; W9, W10 and W20 only partly |
-| J78, J80 to J82 | J78 is fixed, and J82 mostly. J80 and J81 are not begun |
+| J65 to J68, J70 to J77 | J65: tried, and failed. Seeds 5005 and 2003 each ran once and failed, and 1003 was not run. J77 is partly fixed. The others are not begun |
+| T3, T11, Z10, Z9, Z4, T4, T8 | fixed, except for T4, which is not begun |
+| X6 to X9, Z5 to Z8, S10 | fixed, except for S10 in a form of over 16 KiB |
+| W8 to W14, W17 to W20 | fixed; W9 only partly |
+| J78, J80 to J82 | J78 is fixed, J82 mostly, and J81 partly. J80 is reproduced |
 | J83 to J95, J109 | J84 and J109 are fixed; the graph's shape passed once, outside CI. J88, J90 and J91 are [judged and restored](../replaced-tests.md), and J94 partly. The others are not begun |
 | J96 to J99, J101 to J108 | not begun |
 
@@ -93,7 +93,7 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 | the fixes of answers | Doubled rows, a `REGEX` that matched every tag, and lost rows of a `SERVICE`, all from X2's fix. New guards hid four assertions of tests. | fixed |
 | the fixes of answers | A removal that was sent twice cannot be reverted. `--replace` passes over `release-42-genes.txt` if its first line is bad. | fixed |
 | the fixes of commit numbers | An old copy draws higher numbers, makes the latest backup, and locks the original out. Refuse when `last` falls in a gap before a drawn jump. | fixed |
-| the fixes of commit numbers | New with S3's fix: `more_graphs` tells of hidden names. Deliver all of `write.clears` once the note has overflowed. Also a needless 400, and a second recovery that counts lower. | the first is fixed. The others are open |
+| the fixes of commit numbers | New with S3's fix: `more_graphs` tells of hidden names. Deliver all of `write.clears` once the note has overflowed. Also a needless 400, and a second recovery that counts lower. | fixed |
 | CI | An outage's backlog held new queries up. | fixed |
 | CI | A cluster that gained its second zone went by way of one voter. A half-removed folder held a purge up for good. An original stopped its undone copy. | fixed |
 | CI | A new node took over 90 s to copy its shards at 2 KiB/s. | [partly fixed](copies-from-one-lender.md). The seed still failed, and has since been redrawn |
@@ -101,29 +101,36 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 | clients | A streamed patch held up reverts, and outlived its token. `SERVICE` lost rows of Virtuoso, and ignored the charset of JSON. | fixed |
 | the operator's tools | A rolled-back cluster made the latest backup. In a mixed cluster, a search in kana was wrong, and a committed write's repeat got a 400. | fixed; the last for `/sparql` only |
 | the operator's tools | `recover --undo` took `cluster upgrade` back in silence. | it now says so, and needs the flag |
-| the loosened tests | [Queries get a 429 before a second has passed](refused-before-a-second.md). | not begun |
+| the loosened tests | [Queries get a 429 before a second has passed](refused-before-a-second.md). | tried, and failed |
 | the fix of refusals | A committed write was called refused. An expired JWT's 403 was kept. | fixed. Format 15 keeps no refusals |
 | the fix of staging graphs | A copy to itself lost a graph, and sound updates were refused. | that fix is undone |
 | the fix of staging graphs | A `DELETE WHERE` and an `INSERT … WHERE` from a missing graph empty a graph. | open, as part of X21 |
-| the fixes of backups and keys | Overlapping backups filled a skipped number. A new parent folder stayed. A keyed `POST` waited behind mirrors. | fixed; the repeat of such a `POST` still waits |
+| the fixes of backups and keys | Overlapping backups filled a skipped number. A new parent folder stayed. A keyed `POST` waited behind mirrors. | fixed |
 | the third fix of X2 | Three clean-ups deleted too much, a `SERVICE` lost rows, and look-ups timed out. | that fix is undone |
-| the fixes of pages and search | A status told of hidden IRIs. Pages and a keyed repeat broke across an upgrade. Lucene forms were read as words. | fixed, except for a field in capitals |
-| the fixes of `SERVICE` | Since each spelling has its own request, a join with blank nodes loses rows at an endpoint that cuts answers. | [tried, and undone](blank-nodes-and-two-spellings.md) |
-| the second fixes of backups | Since 0c5cfe56, a slow backup outranks a later one by the command of 0.2.0. Keep the first number unless a later entry names this cluster. | not begun |
-| the fix of J49 | `Claim::is_of` takes a writer that reads the same pattern for the turn's owner. New: writers that are held back fill a small node's memory for requests. | not begun |
+| the fixes of pages and search | A status told of hidden IRIs. Pages and a keyed repeat broke across an upgrade. Lucene forms were read as words. | fixed, except for unusual fields in capitals |
+| the fixes of `SERVICE` | Since each spelling has its own request, a join with blank nodes loses rows at an endpoint that cuts answers. | fixed |
+| the second fixes of backups | Since 0c5cfe56, a slow backup outranks a later one by the command of 0.2.0. Keep the first number unless a later entry names this cluster. | fixed for two backups, and open for three |
+| the fix of J49 | `Claim::is_of` takes a writer that reads the same pattern for the turn's owner. New: writers that are held back fill a small node's memory for requests. | fixed |
 | the fixes of recovery | Growth stuck under an old leader. A write applied twice behind a proxy. J21's old script still failed. | fixed |
 | the fixes of access | Upgrades at once gave out different keys. | fixed |
-| the fixes of access | `hexad certificates` refuses an authority with two DCs or OUs. | not begun |
-
+| the fixes of access | `hexad certificates` refuses an authority with two DCs or OUs. | fixed |
+| the operator's tools | [Before the upgrade, both epochs of a recovery acknowledged writes](recovery-with-different-keys.md) if their keys differed. | fixed. A recovered side that is upgraded still cannot hear of later writes |
+| the operator's tools | An order that stood gave exit 1. A restore stopped at its own abort. | fixed |
+| the core | A keyed write of eleven minutes never committed. A broken body denied a commit. A form's timeout gave a false 504. The revert of no write said "Committed". | fixed |
+| clients | A search missed katakana in a compound. `REGEX` and `IN` missed `en-GB`. | the first is fixed, and the second partly |
+| the fixes of large updates | One that works long before its first change gets no turn. One that has shrunk waits for its own. | not begun |
+| the fixes of the log | A full disk ended a replica's copy of itself, and its zone recovered nothing. | fixed for a short one |
+| the fixes of the log | Reads stop if two voters' notes give I/O errors, or are torn on full disks. | not begun |
+| fresh seeds | [A founder on a full disk counts as one that lost its log](founder-on-a-full-disk.md). | not begun |
+@@MORE
 ## Leads
 
-- **By reading:** the 422 for a key that another request has used lasts only as long as that use, so a later sending may be applied. The Graph Store refuses parameters and graphs without asking for the key.
-- **By reading:** `recover` may never examine a folder that has a log and gives no report. `restored_at` may survive a roll-back. A stranger who joined in format 15 is handed the key at the upgrade.
-- A `SUM` of `1e16`, `1e0` and the integer `-10000000000000000` gives 0. A join with Virtuoso on `INF` loses rows. `/tags` and `/changes` ignore `If-Match`.
-- The revert of a repeated `DROP` says "Committed", and restores nothing. After a cluster is founded anew, the workbench's note of the last commit is stale.
-- The undoing of 39989b5c took six sound cases out of `emptied_by_accident.rs`. The recorded check's model must allow the revert of an idle write.
-- The tests that replaced the scripts of V4, J47, J49 and J58 check less than those did. The scripts hold, and should return in `tests/known_bugs/fixed`.
-- The test of shapes does not cover the enum `Function`. No test covers the 400 for a limited token's revert of an idle write, or J16 with a copy of a running node.
+- **By reading:** a stranger who joined in format 15 is handed the key at the upgrade. A restore carries no idempotency keys. Errors of `read_nameless` are swallowed. A slow body whose key was just refused gets a 504.
+- A slow download still gets purged text after `hexad purge` has returned. After a purge, a node with an empty disk answers 503 while it copies.
+- `DROP ALL; LOAD SILENT <missing> INTO GRAPH <new>` empties the store. Joins with Virtuoso differ where it respells `true` or `7.25e0`.
+- Writes now stall if a voter has no file descriptors left. `hexad certificates` cannot parse an Ed25519 authority with a multi-valued name.
+- `a_replica_syncs_nothing_of_a_term_whose_start_is_not_saved` failed with `HEXAD_SEEDS=9`.
+- The test of shapes does not cover the enum `Function`. No test covers J16 with a copy of a running node.
 - `scripts/many-loaders` miscounts commits across an election. `cluster up --nodes` counts retired machines when it chooses a zone.
 - A stopping node once logged "cannot rename contested.json.tmp". Two calls of `give_way` may race.
-- On cores that were five times overloaded, the `COPY` of ten million triples passed its 60 s (J50), and `aRefusedTokenLeavesNoNewDoubt` timed out once. Its routes were changed on a guess at the cause.
+- On cores that were five to ten times overloaded, the `COPY` of ten million triples passed its 60 s (J50), and six tests of `algebra`, `hostile_queries` and `memory` failed after a minute or more.

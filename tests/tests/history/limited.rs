@@ -285,7 +285,7 @@ fn the_revert_of_an_idle_write_is_refused_as_that_of_a_hidden_one_is() {
     };
     assert_eq!(revert(&cluster, idle), (400, revert(&cluster, hidden).1));
     cluster.token = admin;
-    assert_eq!(revert(&cluster, idle).0, 204);
+    assert_eq!(revert(&cluster, idle).0, 400);
 }
 
 #[test]

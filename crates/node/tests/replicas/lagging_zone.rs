@@ -146,6 +146,22 @@ fn a_replica_that_no_peer_can_replace_catches_up_from_the_log_that_its_zone_kept
 /// Node 1 stays where it was before the purge, and no store that has erased can go back so far.
 #[test]
 fn a_replica_that_missed_a_purge_and_finds_no_lender_leaves_its_zone_able_to_recover() {
+    miss_a_purge_and_find_no_lender(0);
+}
+
+#[test]
+fn a_replica_that_missed_a_purge_and_finds_no_lender_keeps_its_folder_on_a_full_disk() {
+    miss_a_purge_and_find_no_lender(2);
+}
+
+/// An open bug: the zone's base rises meanwhile, so the replica erases in its only folder.
+#[test]
+#[should_panic(expected = "left: {}")]
+fn a_replica_that_missed_a_purge_and_finds_no_lender_keeps_its_folder_on_a_disk_that_is_long_full() {
+    miss_a_purge_and_find_no_lender(30);
+}
+
+fn miss_a_purge_and_find_no_lender(full_seconds: u64) {
     for_each_seed(async |world| {
         let mut config = forgetful(TestConfig::with_three_voters(6));
         config.settings.log_retained_bytes = 64 << 20;
@@ -166,7 +182,13 @@ fn a_replica_that_missed_a_purge_and_finds_no_lender_leaves_its_zone_able_to_rec
         cluster.wait_until("terms are erased", || erased_at() > 0).await;
 
         [5, 6].into_iter().for_each(|node| world.kill(node));
-        let node = cluster.restart(4).await.unwrap();
+        let disk = world.disk(4);
+        disk.set_capacity((full_seconds > 0).then(|| disk.used_bytes()));
+        let free = async {
+            sleep(Duration::from_secs(full_seconds)).await;
+            disk.set_capacity(None);
+        };
+        let node = tokio::join!(cluster.restart(4), free).0.unwrap();
         let is_current = || node.status().replicas.iter().any(|it| it.state == ReplicaState::Current);
         cluster.wait_until("the last replica has caught up", is_current).await;
         sleep(Duration::from_secs(5)).await;
