@@ -13,10 +13,10 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 | T10 | fixed, except for parts that 0.2.0 wrote |
 | J16 | fixed, except that an up-to-date copy that writes and backs up first takes the place. Left to try: once the original is refused, restores demand `--at` |
 | X1, J3, V5 | fixed |
-| X21, X22 | fixed, except by way of a staging graph: [tried, and undone](X21-staging-graph.md) |
+| X21, X22 | fixed, also for [staging graphs](X21-staging-graph.md), except for six other spellings of a copy |
 | J5, J12, J13, J14, J15 | fixed, except for J13 in an argument that was cut. Left to try: the flag that pipes need |
 | J29, O2, J79 | fixed |
-| J1, U8, U7, U9, J11, J17, J7, J18 | J1, U8, U7, U9, J11 and J17 are fixed, the last not on a disk that stays full. J7 is open for a stalled disk, and one that has been full since 0.2.0. J18 is partly fixed |
+| J1, U8, U7, U9, J11, J17, J7, J18 | J1, U8, U7, U9, J11 and J17 are fixed, the last not on a disk that stays full. J7 is open for a stalled disk, and one that has been full since 0.2.0. J18 is partly fixed. Both have an expected failure |
 | J8, J10, J19, J20, and J6's loss | checked by reading: the arguments hold, and J19 was fixed already. J8's window is 1 s, not 20. J20's loss of tags and history is fixed |
 
 ## 2. An answer is wrong
@@ -122,7 +122,12 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 | the fixes of the log | A full disk ended a replica's copy of itself, and its zone recovered nothing. | fixed for a short one |
 | the fixes of the log | Reads stop if two voters' notes give I/O errors, or are torn on full disks. | not begun |
 | fresh seeds | [A founder on a full disk counts as one that lost its log](founder-on-a-full-disk.md). | not begun |
-@@MORE
+| the fixes of recovery | New: a rebuilt side needed too much room, two recoveries after an undo shared numbers, and an old `last-synced` hid damage. A revert got a false 409, and a revoked token came back. | fixed, except for an old `last-synced` beside a missing note |
+| the fixes of purge | New: a recovered old disk lost a hub's rows. A large update told of hidden terms, and conflicted with itself. A streamed patch got a 422. | fixed |
+| the second fix of X21 | New: two ways round the guard, and needless 400s. An update with a hole committed its `DROP`. Seven more spellings of a copy. | fixed, except for six spellings |
+| the fixes of answers | The filter for `INF` broke sound joins, and `SUM` disagreed with `+`. | both fixes are undone |
+| CI | Slow voters held an election. | see the commit that follows |
+
 ## Leads
 
 - **By reading:** a stranger who joined in format 15 is handed the key at the upgrade. A restore carries no idempotency keys. Errors of `read_nameless` are swallowed. A slow body whose key was just refused gets a 504.

@@ -168,6 +168,10 @@ async fn a_late_handshake_fails_its_callers_but_is_not_made_again() {
 
 #[tokio::test]
 async fn the_handshakes_of_a_whole_cluster_do_not_end_each_other() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    // As a node does when it starts.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
     let [(voter, _folder), _] = two_with_tls().await;
     (2..=100).for_each(|node| voter.net.set_address(node, "127.0.0.1:1"));
     let mut unfinished = Vec::new();
