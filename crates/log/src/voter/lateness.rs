@@ -127,7 +127,8 @@ async fn offer_lead(shared: &Shared, voter: &Handle, own: Duration) {
     let if_punctual = async |node| (ask(shared, node).await? * CONTRAST <= own).then_some(node);
     let answers = join_all(shared.layouts.voters().into_iter().map(if_punctual)).await;
     let punctual = Vec::from_iter(answers.into_iter().flatten());
-    if !punctual.is_empty() {
+    // The answers are newer than `own`. If what slowed all the voters has ended meanwhile, this one is punctual too.
+    if !punctual.is_empty() && *shared.lateness.lock() >= LATE {
         tracing::warn!(
             "this process waits {own:.0?} for a core, so it offers the lead to nodes {punctual:?}"
         );

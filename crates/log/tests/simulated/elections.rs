@@ -213,3 +213,16 @@ fn a_leader_that_often_stalls_briefly_is_allowed_longer_stalls() {
         });
     }
 }
+
+/// A known issue. After a calm spell, a leader takes itself for deaf when answers are late by a quarter of a second.
+#[test]
+#[should_panic(expected = "a needless election")]
+fn no_election_comes_of_answers_that_are_late_once() {
+    sim::run(1, async |world| {
+        let cluster = Cluster::start(world, 3, 3).await;
+        sleep(2 * SECOND).await;
+        let term = cluster.log(0).status().term;
+        throttle(&cluster, &followers(&cluster), SECOND, SECOND * 4 / 3, SECOND).await;
+        assert_eq!(cluster.log(0).status().term, term, "a needless election");
+    });
+}
