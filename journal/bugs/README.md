@@ -126,7 +126,9 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 | the fixes of purge | New: a recovered old disk lost a hub's rows. A large update told of hidden terms, and conflicted with itself. A streamed patch got a 422. | fixed |
 | the second fix of X21 | New: two ways round the guard, and needless 400s. An update with a hole committed its `DROP`. Seven more spellings of a copy. | fixed, except for six spellings |
 | the fixes of answers | The filter for `INF` broke sound joins, and `SUM` disagreed with `+`. | both fixes are undone |
-| CI | Slow voters held an election. | see the commit that follows |
+| CI | Slow voters held an election. | fixed |
+| CI | Seed 52 of `bulk_loads_reach_all_copies` passed its 90 s on 56b41e4a: a zone's four nodes all copied from the same few lenders. | open, as part of J77. Later commits redrew the seed |
+| the fixes of connections and keys | Behind a TCP proxy, a node stays away for 8 s after a cut. A long keyed upload gets a 504 although its twin has committed. | not begun |
 
 ## Leads
 
