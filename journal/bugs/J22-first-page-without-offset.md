@@ -9,5 +9,5 @@ Status: fixed, but for pages that are very costly to find
 - **Test.** `paging::a_long_answers_first_page_needs_no_offset` and `an_early_page_of_a_huge_join_is_answered`.
 - **Cost.** `LIMIT 10` over a join of 16 billion rows went from 2 ms to 7 ms, in one run of a development build. Without a lead, each task finds 64 times as many rows as before.
 - **What remains.** A `LIMIT` alone still takes any rows in the four cases that the manual lists. `tests/known_bugs` has one.
-- **Failed attempt,** on the branch `attempt/exact-first-page`. Without a lead, each task went on to a million rows before any were taken, as with `DISTINCT`. That made an answer of 120,000 rows exact.
+- **Failed attempt,** in [a patch](../variants/exact-first-page.patch). Without a lead, each task went on to a million rows before any were taken, as with `DISTINCT`. That made an answer of 120,000 rows exact.
   But `LIMIT 10` over a product with a hash went from 1 s to a timeout at 20 s, and with an `OPTIONAL` from 0.3 s to 15 s (one run each, a development build, a busy machine). Any bound only moves the line between a wrong page and no page. What is left to try is an order for each arm of a union.

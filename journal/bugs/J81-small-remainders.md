@@ -9,7 +9,7 @@ Status: not reproduced.
 replicas: `a_returning_voter_is_not_ready_while_its_removal_may_yet_commit` starves the followers' disks for 16 s, from each of fourteen moments around the removal, and brings the voter back meanwhile. It never was ready and then lost its vote.
 The likely reason is that a lease needs a quorum's confirmation, from followers that got the removal first. That is no proof.
 
-The branch `attempt/lease-waits-for-a-late-removal` has the leader commit an entry before it grants such a voter a lease. It was left out, since no test fails without it.
+[A patch](../variants/lease-waits-for-a-late-removal.patch) has the leader commit an entry before it grants such a voter a lease. It was left out, since no test fails without it.
 
 ## A node that goes back during `hexad cluster upgrade`
 

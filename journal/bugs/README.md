@@ -16,7 +16,7 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 | X21, X22 | fixed, also for [staging graphs](X21-staging-graph.md), except for six other spellings of a copy |
 | J5, J12, J13, J14, J15 | fixed, except for J13 in an argument that was cut. Left to try: the flag that pipes need |
 | J29, O2, J79 | fixed |
-| J1, U8, U7, U9, J11, J17, J7, J18 | J1, U8, U7, U9, J11 and J17 are fixed, the last not on a disk that stays full. J7 is open for a stalled disk, and one that has been full since 0.2.0. J18 is partly fixed. Both have an expected failure |
+| J1, U8, U7, U9, J11, J17, J7, J18 | J1, U8, U7, U9, J11 and J17 are fixed, the last not on a full disk. J7 is open for a stalled disk, and one that has been full since 0.2.0. J18 is partly fixed. Both have an expected failure |
 | J8, J10, J19, J20, and J6's loss | checked by reading: the arguments hold, and J19 was fixed already. J8's window is 1 s, not 20. J20's loss of tags and history is fixed |
 
 ## 2. An answer is wrong
@@ -119,19 +119,22 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 | the core | A keyed write of eleven minutes never committed. A broken body denied a commit. A form's timeout gave a false 504. The revert of no write said "Committed". | fixed |
 | clients | A search missed katakana in a compound. `REGEX` and `IN` missed `en-GB`. | the first is fixed, and the second partly |
 | the fixes of large updates | One that works long before its first change gets no turn. One that has shrunk waits for its own. | not begun |
-| the fixes of the log | A full disk ended a replica's copy of itself, and its zone recovered nothing. | fixed for a short one |
+| the fixes of the log | A full disk ended a replica's copy of itself, and its zone recovered nothing. | tried, and undone |
 | the fixes of the log | Reads stop if two voters' notes give I/O errors, or are torn on full disks. | not begun |
 | fresh seeds | [A founder on a full disk counts as one that lost its log](founder-on-a-full-disk.md). | not begun |
-| the fixes of recovery | New: a rebuilt side needed too much room, two recoveries after an undo shared numbers, and an old `last-synced` hid damage. A revert got a false 409, and a revoked token came back. | fixed, except for an old `last-synced` beside a missing note |
+| the fixes of recovery | New: a rebuilt side needed too much room, two recoveries after an undo shared numbers, and an old `last-synced` hid damage. A revert got a false 409, and a revoked token came back. | fixed, except for an old `last-synced` beside a missing note. The revert's fix is undone |
 | the fixes of purge | New: a recovered old disk lost a hub's rows. A large update told of hidden terms, and conflicted with itself. A streamed patch got a 422. | fixed |
 | the second fix of X21 | New: two ways round the guard, and needless 400s. An update with a hole committed its `DROP`. Seven more spellings of a copy. | fixed, except for six spellings |
 | the fixes of answers | The filter for `INF` broke sound joins, and `SUM` disagreed with `+`. | both fixes are undone |
-| CI | Slow voters held an election. | fixed |
+| CI | [Slow voters held an election](election-after-a-slow-spell.md). | one of two causes is fixed |
 | CI | Seed 52 of `bulk_loads_reach_all_copies` passed its 90 s on 56b41e4a: a zone's four nodes all copied from the same few lenders. | open, as part of J77. Later commits redrew the seed |
 | the fixes of connections and keys | Behind a TCP proxy, a node stays away for 8 s after a cut. A long keyed upload gets a 504 although its twin has committed. | not begun |
+| the third fix of X21 | [New: two ways round the guard, and needless 400s](remainders-of-the-second-fixes.md). | not begun |
+| the second fixes of purge and `SERVICE` | [New: a damaged old disk cannot be recovered, a 409 and a 422](remainders-of-the-second-fixes.md). | not begun |
 
 ## Leads
 
+- The refused revert of an idle commit unblocks earlier reverts, although its 400 says that nothing changed.
 - **By reading:** a stranger who joined in format 15 is handed the key at the upgrade. A restore carries no idempotency keys. Errors of `read_nameless` are swallowed. A slow body whose key was just refused gets a 504.
 - A slow download still gets purged text after `hexad purge` has returned. After a purge, a node with an empty disk answers 503 while it copies.
 - `DROP ALL; LOAD SILENT <missing> INTO GRAPH <new>` empties the store. Joins with Virtuoso differ where it respells `true` or `7.25e0`.

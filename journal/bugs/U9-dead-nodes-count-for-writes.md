@@ -19,5 +19,5 @@ so the logs are its two copies either way. A folder that is removed just after t
 **Test.** `a_node_that_is_given_up_counts_for_no_write_although_its_shard_fits_nowhere`.
 `a_zone_counts_for_no_write_from_the_moment_that_its_replicas_are_removed` is expected to fail.
 
-**An attempt** is on the branch `attempt/stalled-notes-and-removed-replicas`: the node looks for its folders every millisecond. That test still failed, with one zone that could recover the write.
+**An attempt** is in [a patch](../variants/stalled-notes-and-removed-replicas.patch): the node looks for its folders every millisecond. That test still failed, with one zone that could recover the write.
 So to notice sooner is not enough.

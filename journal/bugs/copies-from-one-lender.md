@@ -29,3 +29,5 @@ The test is unchanged. Later commits redraw the seed, which proves nothing about
 **Cost.** None.
 
 `copies-from-one-lender.py` is expected to fail. It holds if the node's own zone has no lender, but only once the log is trimmed: a node that replays a load from the log fetched all eight shards' files from one of two peers.
+
+**Seed 52 failed in the same way on 56b41e4a.** A whole zone came back on old disks, and several of its copies went to one lender of eight. The guess that the others still counted as down was not borne out by runs of that seed with other histories. Each borrower knows only its own copies from other zones.

@@ -23,6 +23,6 @@ after any move of a replica, and during each such swap the cluster cannot lose a
 
 **Test.** replicas: `on_six_nodes_a_lost_shard_leaves_the_other_in_service`, which is expected to fail. It asks for reads, which is the part that a fix might reach. Its checks pass with three voters that all hold the shard that is left.
 
-**Attempt,** on the branch `attempt/votes-follow-replicas`. A swap need not cost the loss of a zone: the heir first gets a seventh vote, and the right one is then taken away. The review does so in three zones of up to 64 nodes, when all are ready and moves can free every shard.
+**Attempt,** in [a patch](../variants/votes-follow-replicas.patch). A swap need not cost the loss of a zone: the heir first gets a seventh vote, and the right one is then taken away. The review does so in three zones of up to 64 nodes, when all are ready and moves can free every shard.
 A cluster that grew from six nodes to nine then kept its log without any one shard, and any zone could be lost in mid-move. No simulation failed in sixteen seeds.
 It was not adopted, since `old_voters_do_not_go_on_beside_a_member_that_knows_better_even_if_it_was_declared_lost` failed: a node that had no vote had got one, so `retire --lost` refused it. Votes that move on a cluster that is well need a second look.

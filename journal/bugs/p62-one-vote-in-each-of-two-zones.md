@@ -18,5 +18,5 @@ would have to pass through a zone's majority. Quorums that are defined by zones 
 
 **Test.** replicas: `a_dead_voter_is_replaced_while_two_zones_have_one_vote_each`, which is expected to fail.
 
-**Attempt,** on the branch `attempt/four-votes-in-two-zones`. Two zones of three nodes or more are founded with two votes each. Six such nodes then replaced a dead voter and went on, and no simulation failed in sixteen seeds.
+**Attempt,** in [a patch](../variants/four-votes-in-two-zones.patch). Two zones of three nodes or more are founded with two votes each. Six such nodes then replaced a dead voter and went on, and no simulation failed in sixteen seeds.
 It was not adopted: two more nodes could never be retired, and neither the model of placement nor a recovery of a cluster that was founded so was run. What is left to try is to let a voter retire when its zone has an heir.

@@ -17,7 +17,7 @@ Found by: a tester of the operator's tools.
 
 **Not chosen.** [Asking the other shards' object sides](lost-side-while-a-hub-spreads.md) for each version. They do not know when an entry moved whose two ends are both in this shard, and a later split needs that to agree with the other replicas. That look-up is gone.
 
-**Cost.** The hubs are spread in more cases than before, which [takes room](rebuilt-side-needs-too-much-room.md). On a rebuilt subject side a hub's moves look like writes, so [a revert must pass over them](hub-move-blocks-a-revert-on-a-rebuilt-side.md).
+**Cost.** The hubs are spread in more cases than before, which [takes room](rebuilt-side-needs-too-much-room.md). On a rebuilt subject side a hub's moves look like writes, and [block earlier reverts](hub-move-blocks-a-revert-on-a-rebuilt-side.md).
 
 **Tests.** recover: `a_recovery_that_rebuilds_a_side_keeps_the_tags_and_the_history`, in place of the one that demanded the flag. replicas: `a_side_that_is_built_again_has_every_snapshot_that_was_kept` reads all six orderings of every replica
 in every kept snapshot, also after a further split. `a_hub_whose_places_one_store_has_lost_is_exact_beside_a_sound_replica` demanded that the earlier snapshot be gone, and now reads it.

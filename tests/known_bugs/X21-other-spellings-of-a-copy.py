@@ -11,6 +11,8 @@ SPELLINGS = {
     "USING NAMED": REFILL + "USING NAMED :typo WHERE { GRAPH ?x { ?s ?p ?o } }",
     "OPTIONAL": REFILL + "WHERE { GRAPH :typo { ?s ?p ?o OPTIONAL { ?s :label ?label } } }",
     "ORDER BY": REFILL + "WHERE { SELECT * { GRAPH :typo { ?s ?p ?o } } ORDER BY ?s }",
+    "tidying": "WITH :typo DELETE { ?s :old ?o } INSERT { ?s :p ?o } WHERE { ?s :old ?o };"
+    + REFILL + "WHERE { GRAPH :typo { ?s ?p ?o } }; DROP GRAPH :typo",
     "NOT EXISTS": "WITH :g DELETE { ?s ?p ?o } WHERE { ?s ?p ?o FILTER NOT EXISTS { GRAPH :typo { ?s ?p ?o } } };"
     + FILL + "WHERE { GRAPH :typo { ?s ?p ?o } }",
 }

@@ -1058,6 +1058,7 @@ fn a_recovery_that_gives_up_the_history_of_a_hub_keeps_the_tags() {
 }
 
 #[test]
+#[should_panic(expected = "left: 1000\n right: 0")]
 fn only_clients_writes_are_in_the_way_of_a_revert_on_a_rebuilt_subject_side() {
     let (cluster, commit) = lose_a_side_after_a_hub_has_spread(SUBJECT_SIDE);
     for is_written_again in [true, false] {

@@ -101,8 +101,6 @@ impl NewBase {
     pub fn give_up_other_keys(&mut self) {
         let RaftSnapshot { position, state } = &mut self.snapshot;
         state.keys.lose_some_through(position.index);
-        state.notes.gaps_through =
-            (state.layout.format >= crate::Notes::GAPS_SINCE).then_some(position.index);
         state.refused_keys.restart_time();
         state.time_ms = 0;
     }

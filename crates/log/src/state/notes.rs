@@ -67,9 +67,6 @@ pub struct Notes {
     /// The last commit that has a list of graphs, and its first page. Each list leads to the one before.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub graph_list: Option<(Commit, Id)>,
-    /// A recovery has lost the notes of some commits up to this one.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub gaps_through: Option<Commit>,
 }
 
 /// Some of the graphs in which one commit has inserted or deleted quads, or which it has cleared.
@@ -110,8 +107,6 @@ fn decode<T: DeserializeOwned>(prefix: &str, page: TermRef<'_>) -> Result<T> {
 }
 
 impl Notes {
-    pub(crate) const GAPS_SINCE: Format = Format::V16;
-
     /// Oldest first.
     pub fn latest(&self) -> &[(Commit, CommitNote)] {
         &self.latest

@@ -162,8 +162,7 @@ impl Node {
         Ok(noted.or(paged).unwrap_or(through))
     }
 
-    /// The commits after `commit` that are not in the way of its revert: those that changed nothing and have been
-    /// reverted by `latest`, and the moves of hubs, which a subject side has if it was built from the object sides.
+    /// The commits after `commit` that changed nothing, and have been reverted by `latest`.
     pub(super) async fn voided_after(
         &self,
         commit: Commit,
@@ -171,9 +170,7 @@ impl Node {
         deadline: Instant,
     ) -> Result<Vec<Commit>> {
         let ((through, mut notes), mut voided) = (self.latest_notes(latest, deadline).await?, Vec::new());
-        let (mut writes, gaps_through) = (FxHashSet::default(), notes.gaps_through.unwrap_or(0));
         loop {
-            writes.extend(notes.latest().iter().map(|&(noted, _)| noted));
             let is_empty = |revert| {
                 notes
                     .latest()
@@ -185,20 +182,9 @@ impl Node {
             voided.extend(found.map(|&(_, undone)| undone));
             match notes.page_towards(Commit::MAX).filter(|&(stored_at, _)| stored_at > commit) {
                 Some((_, page)) => notes = self.read_page(page, through, Notes::of_page).await?,
-                None => break,
+                None => return Ok(voided),
             }
         }
-        // Only where the list is whole is a commit without a note known to be no client's.
-        if writes.contains(&commit) {
-            for (_, hub) in self.log().layout().hubs.iter() {
-                let after = hub.spreading_from.max(commit).max(gaps_through);
-                let spreading = after + 1..=hub.spread_from.unwrap_or(latest).min(latest);
-                voided.extend(spreading.filter(|it| !writes.contains(it)));
-            }
-        }
-        voided.sort_unstable();
-        voided.dedup();
-        Ok(voided)
     }
 
     /// Adds the `readable` graphs that the note lacks, until it has as many as a note holds.

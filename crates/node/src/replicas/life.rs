@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hexad_model::{Commit, Error, Result, ShardId};
+use hexad_model::{Commit, Result, ShardId};
 use hexad_store::ShardStore;
 use tokio::time::sleep;
 
@@ -140,7 +140,6 @@ async fn remove_set_aside(
 /// Makes a new folder that holds `at_least`. The old one stays.
 async fn rebuild(shared: &Shared, replica: &Replica, at_least: Commit) -> Result<Folder> {
     let role = replica.rest_until(Role::is_wanted).await;
-    let erases_through = replica.erases_through.load(Relaxed);
     let fresh = shared.new_folder(replica.shard);
     let built = match role {
         Role::HalfOf(whole) => split::derive(shared, replica, whole, fresh).await,
@@ -152,13 +151,7 @@ async fn rebuild(shared: &Shared, replica: &Replica, at_least: Commit) -> Result
             },
         },
     };
-    shared.finish(fresh, built).await.map(|()| fresh).inspect_err(|error| {
-        drop(replica.pin.lock().take());
-        // That disk would not take the erasure either, so nothing is gained by giving up the old folder.
-        if matches!(error, Error::Disk(_)) {
-            replica.erases_through.store(erases_through, Relaxed);
-        }
-    })
+    shared.finish(fresh, built).await.map(|()| fresh).inspect_err(|_| drop(replica.pin.lock().take()))
 }
 
 impl Shared {
