@@ -127,7 +127,7 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 | the second fix of X21 | New: two ways round the guard, and needless 400s. An update with a hole committed its `DROP`. Seven more spellings of a copy. | fixed, except for six spellings |
 | the fixes of answers | The filter for `INF` broke sound joins, and `SUM` disagreed with `+`. | both fixes are undone |
 | CI | [Slow voters held an election](election-after-a-slow-spell.md). | one of two causes is fixed |
-| CI | Seed 52 of `bulk_loads_reach_all_copies` passed its 90 s on 56b41e4a: a zone's four nodes all copied from the same few lenders. | open, as part of J77. Later commits redrew the seed |
+| CI | Seed 52 of `bulk_loads_reach_all_copies` passed its 90 s on 56b41e4a: a zone's four nodes all copied from the same few lenders. | lenders are now dealt out. That also redraws the seed |
 | the fixes of connections and keys | Behind a TCP proxy, a node stays away for 8 s after a cut. A long keyed upload gets a 504 although its twin has committed. | not begun |
 | the third fix of X21 | [New: two ways round the guard, and needless 400s](remainders-of-the-second-fixes.md). | not begun |
 | the second fixes of purge and `SERVICE` | [New: a damaged old disk cannot be recovered, a 409 and a 422](remainders-of-the-second-fixes.md). | not begun |

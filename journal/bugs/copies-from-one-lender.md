@@ -31,3 +31,5 @@ The test is unchanged. Later commits redraw the seed, which proves nothing about
 `copies-from-one-lender.py` is expected to fail. It holds if the node's own zone has no lender, but only once the log is trimmed: a node that replays a load from the log fetched all eight shards' files from one of two peers.
 
 **Seed 52 failed in the same way on 56b41e4a.** A whole zone came back on old disks, and several of its copies went to one lender of eight. The guess that the others still counted as down was not borne out by runs of that seed with other histories. Each borrower knows only its own copies from other zones.
+So among equally busy lenders, each borrower now prefers one that the layout deals out to it, and no longer the quickest. Dealing only those of other zones made seed 52 of
+`the_promises_hold_while_copies_are_added_and_removed` fail: two new replicas shared one of their zone's two lenders. Those are dealt out too. The fix changes both seeds' histories, so their passing is weak evidence. It has no test of its own.

@@ -68,16 +68,39 @@ pub(super) fn lenders(shared: &Shared, shard: ShardId) -> Vec<NodeId> {
     let serving =
         placement.shard(shard).map(|shard| shared.peers.preferred_replicas(&placement, shard, &shared.zone));
     let mut lenders = serving.unwrap_or_default();
+    let allotted = allotted_lender(&placement, shard, shared.env.node);
     // Each lender has one pace for all that it lends, so copies that run at once go faster from several.
     lenders.sort_by_cached_key(|node| {
         let own_copies = shared.lenders_in_use.lock().get(node).map_or(1, Arc::strong_count) - 1;
         let copies = own_copies + copies_by_neighbours(&placement, *node, shared.env.node);
-        (shared.peers.is_down(*node), placement.zone_of(*node) != Some(&shared.zone), copies)
+        (
+            shared.peers.is_down(*node),
+            placement.zone_of(*node) != Some(&shared.zone),
+            copies,
+            Some(*node) != allotted,
+        )
     });
     let other = shared.env.random.choose(placement.members()).map(|member| member.id);
     lenders.extend(other.filter(|other| !lenders.contains(other)));
     lenders.retain(|&node| node != shared.env.node);
     lenders
+}
+
+/// In a zone with several copies, lenders are dealt out in turn: its own if it has any, or else those of other zones.
+/// Copies that run at once would otherwise all prefer the same one.
+fn allotted_lender(placement: &Placement, shard: ShardId, borrower: NodeId) -> Option<NodeId> {
+    let index = placement.shards().iter().position(|it| it.id == shard)?;
+    let (near, far): (Vec<_>, Vec<_>) = (placement.shards()[index].replicas.iter())
+        .map(|it| (it.node, it.serving))
+        .partition(|&(node, _)| placement.zone_of(node) == placement.zone_of(borrower));
+    let own = near.iter().position(|&(node, _)| node == borrower).filter(|_| near.len() > 1)?;
+    let deal = |nodes: &[(NodeId, bool)], turn: usize| Some(nodes[turn.checked_rem(nodes.len())?].0);
+    let (serving, new): (Vec<_>, Vec<_>) = near.iter().copied().partition(|&(_, is_serving)| is_serving);
+    match new.iter().position(|&(node, _)| node == borrower) {
+        Some(rank) if !serving.is_empty() => deal(&serving, index + rank),
+        // One that has served is catching up, as all of its zone may be.
+        _ => deal(&far, index * near.len() + own),
+    }
 }
 
 /// How many replicas that `lender` serves are being built in its zone, other than by `borrower`. Those ask it first.
