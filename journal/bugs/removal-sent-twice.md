@@ -7,3 +7,4 @@
 - **Not chosen.** Passing over every reverted commit: a limited token's revert leaves a part of it standing.
 - **Test.** `a_removal_that_was_sent_again_is_reverted_after_its_repeats`. `a_mirror_follows_loads_drops_and_reverts_and_the_log_names_their_graphs` expected the 400, and now expects a commit without changes.
 - **Cost.** A new message. A revert that gets a 409 first reads the notes of all later commits. A later commit that also changed something still stands in the way, even once it is reverted.
+- **Since then,** [the empty commit has gone](refused-revert-unblocks-others.md).

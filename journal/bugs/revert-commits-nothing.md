@@ -7,3 +7,4 @@
 - **Not chosen.** Letting the first commit's revert pass over repeats unasked would undo another writer's removal of the same triples.
 - **Test.** `a_removal_that_was_sent_again_is_reverted_after_its_repeats`. `a_mirror_follows_loads_drops_and_reverts_and_the_log_names_their_graphs` expects its 400 again.
 - **Cost.** This 400 changes no triple, but lets a later revert through, as its sender asked.
+- **Since then,** [the empty commit has gone](refused-revert-unblocks-others.md).

@@ -1,11 +1,15 @@
 //! Which later commits stand in the way of a revert.
 
-use hexad_tests::{Cluster, wait_until};
+use hexad_tests::{Cluster, Request, wait_until};
 
 use crate::{run, update};
 
 fn revert(cluster: &Cluster, commit: u64) -> u16 {
     cluster.request(1, "POST", &format!("/log/{commit}/revert")).send().status
+}
+
+fn revert_with(cluster: &Cluster, commit: u64, idle: impl std::fmt::Display) -> Request {
+    cluster.request(1, "POST", &format!("/log/{commit}/revert?with={idle}"))
 }
 
 #[test]
@@ -54,7 +58,15 @@ fn a_delete_that_found_no_graph_is_no_later_write() {
 }
 
 #[test]
-fn a_removal_that_was_sent_again_is_reverted_after_its_repeats() {
+fn a_refused_revert_lets_no_other_undo_its_commit() {
+    let cluster = Cluster::start(1);
+    let [first, second] = [(); 2].map(|()| update(&cluster, "INSERT DATA { <urn:s> <urn:p> 1 }"));
+    assert_eq!([first, second, first].map(|it| revert(&cluster, it)), [409, 400, 409]);
+    assert_eq!(cluster.select(1, "SELECT * { ?s ?p ?o }").len(), 1);
+}
+
+#[test]
+fn a_removal_that_was_sent_again_is_reverted_with_its_repeats() {
     let cluster = Cluster::start(1);
     for removal in ["DELETE DATA { GRAPH <urn:g> { <urn:s> <urn:p> 1 } }", "DROP GRAPH <urn:g>", "DROP ALL"] {
         update(&cluster, "INSERT DATA { GRAPH <urn:g> { <urn:s> <urn:p> 1 } }");
@@ -65,10 +77,29 @@ fn a_removal_that_was_sent_again_is_reverted_after_its_repeats() {
             [409, 400, 409, 400],
             "{removal}"
         );
+        assert_eq!([second, third].map(|it| revert_with(&cluster, first, it).send().status), [409; 2]);
         assert_eq!(run(&cluster, &["log", "--json"]), listed);
         // Their notes go to a page.
         (0..400).for_each(|n| _ = update(&cluster, &format!("INSERT DATA {{ <urn:{first}> <urn:p> {n} }}")));
-        assert_eq!(revert(&cluster, first), 204, "{removal}");
+        run(
+            &cluster,
+            &["revert", &first.to_string(), "--with", &format!("{third},{second}"), "--timeout=100"],
+        )
+        .unwrap();
         assert_eq!(cluster.select(1, "SELECT * { GRAPH ?g { ?s ?p ?o } }").len(), 1);
     }
+}
+
+#[test]
+fn only_a_commit_without_effect_is_taken_back_with_another() {
+    let cluster = Cluster::start(1);
+    let [first, repeat, other] =
+        ["1", "1", "2"].map(|it| update(&cluster, &format!("INSERT DATA {{ <urn:s> <urn:p> {it} }}")));
+    for wrong in [first, other, other + 1_000, 0] {
+        assert_eq!(revert_with(&cluster, first, format!("{repeat},{wrong}")).send().status, 400);
+    }
+    let keyed = |with| revert_with(&cluster, first, with).header("Idempotency-Key", "once").send();
+    assert_eq!(keyed(repeat).ok().commit(), keyed(repeat).ok().commit());
+    assert_eq!(keyed(other).status, 422);
+    assert_eq!(cluster.select(1, "SELECT ?o { ?s ?p ?o }"), [["2"]]);
 }

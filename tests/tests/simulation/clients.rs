@@ -54,7 +54,9 @@ pub async fn send(cluster: &Cluster, number: usize, id: NodeId) -> bool {
         let key = Some(hexad_log::IdempotencyKey::new(number.to_string(), 0));
         let (rights, client, deadline) = (GraphRights::all(), "writer".into(), Instant::now() + TIMEOUT);
         let commit = match reverted {
-            Some(commit) => node.revert(&RevertRequest { commit, key, rights, client, deadline }).await?,
+            Some(commit) => {
+                node.revert(&RevertRequest { commit, with: [].into(), key, rights, client, deadline }).await?
+            }
             None => {
                 node.update(UpdateRequest {
                     id: 0,

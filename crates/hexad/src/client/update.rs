@@ -33,6 +33,9 @@ pub struct Args {
 pub struct RevertArgs {
     /// As `hexad log` shows it
     commit: hexad_model::CommitNumber,
+    /// Also take back these later commits, which changed no triple, as when a removal was sent twice
+    #[arg(long, value_name = "COMMIT,...", value_delimiter = ',')]
+    with: Vec<hexad_model::CommitNumber>,
     /// How long it may take [default: the node's setting, 60]
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<f64>,
@@ -44,9 +47,11 @@ pub struct RevertArgs {
 }
 
 pub async fn revert(
-    RevertArgs { commit, timeout, idempotency_key, endpoint }: RevertArgs,
+    RevertArgs { commit, with, timeout, idempotency_key, endpoint }: RevertArgs,
 ) -> Result<ExitCode> {
     let request = endpoint.post(&format!("/log/{commit}/revert"), timeout)?;
+    let with = Vec::from_iter(with.iter().map(ToString::to_string)).join(",");
+    let request = request.query(&[("with", Some(with).filter(|list| !list.is_empty()))]);
     write(&endpoint, request, "", timeout, idempotency_key).await
 }
 

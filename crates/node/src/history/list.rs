@@ -108,10 +108,7 @@ impl Node {
         let mut graph_list = notes.graph_list;
         for _ in 0..PAGES_MAX {
             let is_wanted = |(commit, note): &&(Commit, CommitNote)| {
-                let only_voids = note.graphs.is_empty()
-                    && !note.has_more_graphs
-                    && notes.reverts.iter().any(|(by, _)| by == commit);
-                (first..end).contains(commit) && filter.wants_author_of(note) && !only_voids
+                (first..end).contains(commit) && filter.wants_author_of(note)
             };
             let wanted = Vec::from_iter(notes.latest().iter().rev().filter(is_wanted));
             let targets = Vec::from_iter(wanted.iter().flat_map(|(_, note)| &note.graphs).copied());
@@ -160,31 +157,6 @@ impl Node {
         let noted = notes.latest().iter().map(|&(commit, _)| commit).rfind(|&commit| commit <= through);
         let paged = notes.page_towards(Commit::MAX).map(|(stored_at, _)| stored_at.min(through));
         Ok(noted.or(paged).unwrap_or(through))
-    }
-
-    /// The commits after `commit` that changed nothing, and have been reverted by `latest`.
-    pub(super) async fn voided_after(
-        &self,
-        commit: Commit,
-        latest: Commit,
-        deadline: Instant,
-    ) -> Result<Vec<Commit>> {
-        let ((through, mut notes), mut voided) = (self.latest_notes(latest, deadline).await?, Vec::new());
-        loop {
-            let is_empty = |revert| {
-                notes
-                    .latest()
-                    .iter()
-                    .any(|(noted, note)| *noted == revert && note.graphs.is_empty() && !note.has_more_graphs)
-            };
-            let found =
-                notes.reverts.iter().filter(|&&(by, undone)| undone > commit && by <= latest && is_empty(by));
-            voided.extend(found.map(|&(_, undone)| undone));
-            match notes.page_towards(Commit::MAX).filter(|&(stored_at, _)| stored_at > commit) {
-                Some((_, page)) => notes = self.read_page(page, through, Notes::of_page).await?,
-                None => return Ok(voided),
-            }
-        }
     }
 
     /// Adds the `readable` graphs that the note lacks, until it has as many as a note holds.

@@ -6,8 +6,8 @@
 //!
 //! A limited token reverts only the graphs that it can read. A later revert passes over those, as long as they stay so.
 //!
-//! A commit that changed nothing, such as a removal that was sent twice, stands in the way too. Its revert is refused,
-//! but leaves an empty commit, which makes it *void*.
+//! A commit that changed nothing, such as a removal that was sent twice, stands in the way too, unless the request names
+//! it. It may be another writer's.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -29,6 +29,8 @@ const ATTEMPTS_MAX: usize = 8;
 
 pub struct RevertRequest {
     pub commit: CommitNumber,
+    /// Later commits that changed no triple, and are taken back too.
+    pub with: BTreeSet<CommitNumber>,
     pub key: Option<IdempotencyKey>,
     /// What the commit did in graphs that cannot be read is left as it is.
     pub rights: GraphRights,
@@ -59,23 +61,13 @@ impl Undone {
 impl Node {
     /// Only after [`Error::Timeout`] may a failed revert have taken effect.
     pub async fn revert(self: &Arc<Self>, request: &RevertRequest) -> Result<Commit> {
-        let mut voided = Vec::new();
         for _ in 0..ATTEMPTS_MAX {
-            match self.try_revert(request, &voided).await {
+            match self.try_revert(request).await {
                 Ok(Some(commit)) => return Ok(commit),
                 Ok(None) => {}
                 // Its own first sending may be the later commit.
                 Err(error @ (Error::Conflict(_) | Error::Gone(_))) => {
-                    if let Some(commit) = self.earlier_commit(request.key, request.deadline).await? {
-                        return Ok(commit);
-                    }
-                    // Only now, since it reads the notes of all later commits.
-                    let (commit, latest) = self.commit_to_revert(request).await?;
-                    let known = voided.len();
-                    voided = self.voided_after(commit, latest.commit, request.deadline).await?;
-                    if voided.len() == known {
-                        return Err(error);
-                    }
+                    return self.earlier_commit(request.key, request.deadline).await?.ok_or(error);
                 }
                 Err(error) => return Err(error),
             }
@@ -83,29 +75,46 @@ impl Node {
         Err(Error::Conflict("other writes kept coming close to these triples; nothing was changed".into()))
     }
 
-    /// Also gives the latest snapshot.
-    async fn commit_to_revert(&self, request: &RevertRequest) -> Result<(Commit, ReadPoint)> {
-        let (number, latest) = (request.commit, self.permitted_snapshot(request.deadline).await?);
+    async fn commit_to_revert(&self, number: CommitNumber, latest: ReadPoint) -> Result<Commit> {
         let timeline = &self.layout_with_history(latest).await?.timeline;
         let commit = timeline.commit_of(&SnapshotName::Number(number), latest.commit)?;
         // Tags would not do: only the commits since the floor can still be told apart.
         if commit <= timeline.floor() {
             return Err(Error::Gone(format!("commit {number} is older than the history that is kept")));
         }
-        Ok((commit, latest))
+        Ok(commit)
+    }
+
+    /// Checks [`RevertRequest::with`].
+    async fn idle_commits(&self, request: &RevertRequest, latest: ReadPoint) -> Result<Vec<Commit>> {
+        let mut commits = Vec::new();
+        for &number in &request.with {
+            let commit = self.commit_to_revert(number, latest).await?;
+            self.log().layout().format.require(Changes::IGNORING_SINCE, "`with`")?;
+            let mut changes =
+                Changes::open_for_write(self, [commit - 1, commit, latest.commit], &request.rights.read)
+                    .await?;
+            while let Some(batch) = changes.next().await? {
+                if !batch.is_empty() {
+                    return Err(Error::Invalid(format!(
+                        "commit {number} has changed triples, so `with` cannot name it; nothing was changed"
+                    )));
+                }
+            }
+            commits.push(commit);
+        }
+        Ok(commits)
     }
 
     /// `None` if a write that came meanwhile may have changed the same quads.
-    async fn try_revert(
-        self: &Arc<Self>,
-        request: &RevertRequest,
-        voided: &[Commit],
-    ) -> Result<Option<Commit>> {
-        let RevertRequest { commit: number, key, ref rights, ref client, deadline } = *request;
-        let (commit, latest) = self.commit_to_revert(request).await?;
+    async fn try_revert(self: &Arc<Self>, request: &RevertRequest) -> Result<Option<Commit>> {
+        let RevertRequest { commit: number, key, ref rights, ref client, deadline, .. } = *request;
+        let latest = self.permitted_snapshot(deadline).await?;
+        let commit = self.commit_to_revert(number, latest).await?;
+        let idle = self.idle_commits(request, latest).await?;
         let mut changes = Changes::open_for_write(self, [commit - 1, commit, latest.commit], &rights.read)
             .await?
-            .ignoring(voided);
+            .ignoring(&idle);
         let mut undone = Undone::default();
         let (mut part, mut memory) = (Part::default(), self.env().memory.empty(Pool::Query));
         let (mut spooled, mut kinds) = (None::<(Spool, Step)>, BTreeSet::new());
@@ -138,7 +147,7 @@ impl Node {
             let mut changes =
                 Changes::open_for_write(self, [earlier - 1, earlier, latest.commit], &rights.read)
                     .await?
-                    .ignoring(voided);
+                    .ignoring(&idle);
             while let Some(batch) = changes.next().await? {
                 self.check_not_overwritten(&batch, number)?;
             }
@@ -150,29 +159,11 @@ impl Node {
             )));
         }
         if kinds.is_empty() {
-            // A limited token cannot tell that it changed nothing, nor which graphs it speaks for.
-            if rights.read.is_all()
-                && rights.write.is_all()
-                && self.log().layout().format >= Changes::IGNORING_SINCE
-                && self.last_write_through(commit, deadline).await? == commit
-            {
-                // The log commits an empty write only for a key. The client's would tell its repeat of a success.
-                let key = Some(IdempotencyKey::new(self.env().random.u128().to_string(), 0));
-                let write = WriteRequest {
-                    key,
-                    author: Some(client.clone()),
-                    reverts: Some(commit),
-                    ..WriteRequest::new(deadline)
-                };
-                self.write(write).await?;
-                return Err(Error::Invalid(format!(
-                    "commit {number} has changed no triple, so there is nothing to restore. If it repeats an earlier \
-                     commit, revert that one now"
-                )));
-            }
             // The same whether or not it has changed a hidden graph.
             let scope = match rights.read.is_all() {
-                true => "",
+                true => {
+                    ", so there is nothing to restore. If it repeats an earlier commit, revert that one `with` this"
+                }
                 false => {
                     " in the graphs that this token may read, and a revert leaves the others as they are"
                 }
@@ -255,7 +246,7 @@ impl Node {
         match changes.iter().find_map(|change| change.overwritten_by) {
             Some(later) => Err(Error::Conflict(format!(
                 "commit {} has changed some of the triples of commit {number} again, or has cleared their graph; nothing \
-                 was changed",
+                 was changed. If it was a repeat without effect, name it in `with`",
                 self.number_of(later)
             ))),
             None => Ok(()),

@@ -102,7 +102,15 @@ fn an_update_sees_and_keeps_the_terms_that_it_has_brought_back() {
 fn a_revert_brings_its_triples_back_with_their_text_or_not_at_all() {
     let revert = async |node: &Arc<Node>, commit| {
         let (commit, rights, client) = (node.number_of(commit), GraphRights::all(), "test".into());
-        node.revert(&RevertRequest { commit, key: None, rights, client, deadline: deadline() }).await
+        node.revert(&RevertRequest {
+            commit,
+            with: [].into(),
+            key: None,
+            rights,
+            client,
+            deadline: deadline(),
+        })
+        .await
     };
     for logged_quads_max in [None, Some(1)] {
         stall_everywhere(logged_quads_max, revert, async |node, outcome| {

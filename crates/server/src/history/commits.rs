@@ -1,5 +1,6 @@
 //! `/log`: who made each commit, and undoing one.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::extract::{Path, State};
@@ -82,19 +83,19 @@ pub async fn revert(
     client.require(Role::Write)?;
     let deadline = server.deadline(client.arrived, parameters.take_timeout()?);
     let (commit, key) = (number("a commit", &commit)?, ClientKey::look_up(&server, &head, deadline));
-    if let Err(problem) = (parameters.refuse_unknown("a revert"))
-        .and_then(|()| conditions::refuse_unsupported(&head.headers))
-        .and_then(|()| conditions::refuse_conditional(&head.headers, "a revert"))
-    {
-        return Err(Box::pin(key.refuse_parameters(&server, problem)).await);
-    }
+    let with = match named_commits(parameters, &head) {
+        Ok(with) => with,
+        Err(problem) => return Err(Box::pin(key.refuse_parameters(&server, problem)).await),
+    };
     let job =
         Job::new(&server, Kind::Update, &client.name, &format!("revert {commit}"), client.arrived, deadline);
     let shared = server.clone();
     let work = async move {
-        let key = key.for_request(&[b"revert", &commit.to_le_bytes()]).await?;
+        let numbers = [commit].into_iter().chain(with.iter().map(|number| number.0));
+        let key = key.for_request(&[b"revert", &Vec::from_iter(numbers.flat_map(u64::to_le_bytes))]).await?;
         let request = RevertRequest {
             commit: CommitNumber(commit),
+            with,
             key: key.as_ref().map(|key| key.for_log(false)),
             rights: client.graphs,
             client: client.name.to_string(),
@@ -104,6 +105,18 @@ pub async fn revert(
         Ok(write_once(&shared, key.as_ref(), write).await?.into_response())
     };
     Ok(answer::write(&server, &job, work).await)
+}
+
+/// Those of a revert's `with`. It refuses whatever else the request asks for.
+fn named_commits(mut parameters: Parameters, head: &Parts) -> Result<BTreeSet<CommitNumber>, Problem> {
+    let with = parameters.take("with")?;
+    parameters.refuse_unknown("a revert")?;
+    conditions::refuse_unsupported(&head.headers)?;
+    conditions::refuse_conditional(&head.headers, "a revert")?;
+    with.iter()
+        .flat_map(|list| list.split(','))
+        .map(|text| number("a commit", text).map(CommitNumber))
+        .collect()
 }
 
 fn number(what: &str, text: &str) -> Result<u64, Problem> {
