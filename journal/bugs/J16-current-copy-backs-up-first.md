@@ -1,4 +1,4 @@
-# J16: a current copy that backs up first takes the place (open)
+# J16: a current copy that backs up first takes the place (partly fixed)
 
 - **Found by** reading [the fix for older copies](J16-copy-with-higher-numbers.md).
 - **Shows** if a copy of the folders has all of the latest backup, takes a write, and backs up before the original. A plain restore then gives the copy's data, and the original's backups exit with 1. No backup is lost: `--at` reaches each.
@@ -6,6 +6,7 @@
   In one, B is a trial and A the real cluster. In the other, the cluster has moved to B, and A's machines were switched on by mistake.
   Every file, address and message is the same, so any rule gives both runs the same outcome. The first needs B refused and the second A.
 - **Not chosen.** Letting the cluster with the earlier addresses take the place back hides a moved cluster's real writes.
-- **A fix left to try.** Once the original has been refused, the fork is known. Let that refusal make restores ask for `--at`, which ends the silent wrong restore.
-  It costs availability, since a forgotten copy's nightly job can then stop plain restores. That is no reason to keep a wrong one.
-- **Test.** `J16-current-copy-backs-up-first.py`, which is expected to fail.
+- **Fix of the rest.** Once the original has been refused, the fork is known. It leaves a note, and restores then ask for `--at`.
+  A manifest holds its history's numbering, so that a copy which is merely behind leaves none. The note outlasts later backups, or two nightly jobs would clear and set it in turn.
+- **Cost.** A forgotten copy that takes writes stops plain restores until the note is deleted. A manifest grows with each election.
+- **Tests.** `a_restore_asks_which_backup_only_if_two_copies_each_have_a_write_of_their_own`. For what has no fix, `J16-current-copy-backs-up-first.py`, which is expected to fail.

@@ -496,6 +496,40 @@ fn a_copy_whose_numbers_have_passed_the_originals_neither_outranks_it_nor_locks_
 }
 
 #[test]
+fn a_restore_asks_which_backup_only_if_two_copies_each_have_a_write_of_their_own() {
+    for refused_one_writes in [true, false] {
+        let cluster = Cluster::start(1);
+        let (place, other) = (&place_beside(&cluster), cluster.dir().join("other"));
+        cluster.update(1, "INSERT DATA { <urn:a> <urn:p> 'shared' }").ok();
+        cluster.down();
+        let copied = std::process::Command::new("cp").arg("-a").arg(cluster.data_dir(1)).arg(&other).status();
+        assert!(copied.unwrap().success());
+        cluster.up();
+        cluster.update(1, "INSERT DATA { <urn:a> <urn:p> 'trial' }").ok();
+        back_up(&cluster, place);
+        let backed_up = dump(&cluster);
+        cluster.down();
+        fs::remove_dir_all(cluster.data_dir(1)).unwrap();
+        fs::rename(other, cluster.data_dir(1)).unwrap();
+        cluster.up();
+        if refused_one_writes {
+            cluster.update(1, "INSERT DATA { <urn:a> <urn:p> 'real' }").ok();
+        }
+        assert!(complaint(&cluster, &["backup", "--files", place], 1).contains("lacks commits"));
+
+        let target = Cluster::start(1);
+        if refused_one_writes {
+            let said = complaint(&target, &["restore", place], 1);
+            let latest = said.split_once("of commit ").unwrap().1.split_once(',').unwrap().0;
+            run(&target, &["restore", place, "--at", latest], 0);
+        } else {
+            run(&target, &["restore", place], 0);
+        }
+        assert_eq!(dump(&target), backed_up);
+    }
+}
+
+#[test]
 fn one_that_is_refused_and_may_not_delete_is_not_the_latest_and_locks_nobody_out() {
     for slow_file in ["chunks", "manifest"] {
         let [source, drill] = [(); 2].map(|()| Cluster::start(1));

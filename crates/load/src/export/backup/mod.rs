@@ -200,7 +200,7 @@ fn restore_quads(
     let (runtime, refused) = (&cluster.runtime, Failure::NothingChanged);
     let place = &Arc::new(runtime.block_on(Place::find(&args.place)).map_err(refused)?);
     if let Some(catalog) = runtime.block_on(Catalog::find(place)).map_err(refused)? {
-        let manifest = &runtime.block_on(catalog.read(args.at)).map_err(refused)?;
+        let manifest = &runtime.block_on(catalog.choose(args.at)).map_err(refused)?;
         let empty_at = check_target(cluster, args, manifest.needs_token).map_err(refused)?;
         let found = runtime.block_on(catalog.extras(manifest)).map_err(refused)?;
         extras.get_or_init(|| found);
@@ -228,7 +228,7 @@ fn restore_quads(
 async fn read_extras(args: &RestoreArgs) -> Result<Extras> {
     let place = Place::find(&args.place).await?;
     Ok(match Catalog::find(&place).await? {
-        Some(catalog) => catalog.extras(&catalog.read(args.at).await?).await?,
+        Some(catalog) => catalog.extras(&catalog.choose(args.at).await?).await?,
         None => read_manifest(&place, args.at).await?.extras(),
     })
 }

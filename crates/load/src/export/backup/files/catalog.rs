@@ -10,17 +10,22 @@
 //!
 //! A copy of a cluster's folders has its id too. So a backup is followed only by a cluster that has its last write. If that
 //! lacks its commit, their histories have parted since, and their commits cannot be compared. It skips a number to say so.
+//! If each has a write that the other lacks, nothing tells the copy from the original. The one that is refused leaves the
+//! note `forked-CLUSTER`, and then no backup of that cluster is restored unless it is named.
 
 use std::collections::BTreeSet;
 
-use hexad_model::{BUCKETS, Band, CommitNumber, Error, Id, RandomId, Result, Revoked, Tokens};
+use hexad_model::{
+    BUCKETS, Band, Commit, CommitNumber, Error, Id, RandomId, Result, Revoked, Timeline, Tokens,
+};
 use hexad_node::backup::{MARKER, Place, ShardBackup};
 use hexad_stored::{Stored, Syntax, decode_record, encode_record};
 use serde::{Deserialize, Serialize};
 
 use crate::export::backup::extras::{Extras, OwnPrefixes};
 
-const NOTE_PREFIX: &str = "restored-";
+const RESTORE_NOTE: &str = "restored-";
+const FORK_NOTE: &str = "forked-";
 const MARKER_TEXT: &str =
     "`hexad backup --files` writes here. Its backups share their chunks, so delete none of those.\n";
 
@@ -41,6 +46,9 @@ pub struct FilesManifest {
     pub prefixes: OwnPrefixes,
     #[serde(default, skip_serializing_if = "Revoked::is_empty")]
     pub revoked: Revoked,
+    /// The numbers of its history's commits, from format 16 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub numbering: Option<Timeline>,
 }
 
 impl Stored for FilesManifest {
@@ -52,6 +60,11 @@ impl Stored for FilesManifest {
 impl FilesManifest {
     pub fn quads(&self) -> u64 {
         self.shards.iter().map(|shard| shard.quads).sum()
+    }
+
+    /// Whether it is known to lack a commit of a cluster with the same id.
+    pub fn lacks(&self, commit: Commit, number: CommitNumber) -> bool {
+        number > self.commit || self.numbering.as_ref().is_some_and(|own| own.number_of(commit) != number)
     }
 
     fn has_each_bucket_once(&self) -> bool {
@@ -87,11 +100,15 @@ impl Entry {
     }
 }
 
+fn fork_note(cluster_id: u128) -> String {
+    format!("{FORK_NOTE}{cluster_id:032x}")
+}
+
 pub struct Catalog<'a> {
     place: &'a Place,
     /// Oldest first.
     entries: Vec<Entry>,
-    restore_notes: BTreeSet<String>,
+    notes: BTreeSet<String>,
 }
 
 impl<'a> Catalog<'a> {
@@ -107,9 +124,9 @@ impl<'a> Catalog<'a> {
             run.sort_by_key(|entry| entry.commit);
         }
         let is_one = !entries.is_empty() || files.iter().any(|(name, _)| name == MARKER);
-        let restore_notes =
-            files.into_iter().map(|(name, _)| name).filter(|it| it.starts_with(NOTE_PREFIX)).collect();
-        Ok(is_one.then_some(Self { place, entries, restore_notes }))
+        let is_note = |name: &String| name.starts_with(RESTORE_NOTE) || name.starts_with(FORK_NOTE);
+        let notes = files.into_iter().map(|(name, _)| name).filter(is_note).collect();
+        Ok(is_one.then_some(Self { place, entries, notes }))
     }
 
     /// Fails if the place holds something else.
@@ -125,7 +142,7 @@ impl<'a> Catalog<'a> {
         if place.get(MARKER).await?.is_none() {
             place.put(MARKER, MARKER_TEXT.into()).await?;
         }
-        Ok(found.unwrap_or(Self { place, entries: Vec::new(), restore_notes: BTreeSet::new() }))
+        Ok(found.unwrap_or(Self { place, entries: Vec::new(), notes: BTreeSet::new() }))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -142,7 +159,11 @@ impl<'a> Catalog<'a> {
 
     /// Names the note which says that a cluster was restored after the backups that are here now.
     fn restore_note(&self, RandomId(cluster_id): RandomId) -> String {
-        format!("{NOTE_PREFIX}{cluster_id:032x}-after-{:06}", self.last_number())
+        format!("{RESTORE_NOTE}{cluster_id:032x}{}", self.after_last())
+    }
+
+    fn after_last(&self) -> String {
+        format!("-after-{:06}", self.last_number())
     }
 
     /// Whether this cluster made the latest backup, or was restored from here since. A backup that names no cluster is
@@ -153,7 +174,7 @@ impl<'a> Catalog<'a> {
         let kept = &last & &self.clusters_at(self.last_number().saturating_sub(1));
         let owners = if kept.is_empty() { last } else { kept };
         owners.contains(&cluster_id.0)
-            || self.restore_notes.contains(&self.restore_note(cluster_id))
+            || self.notes.contains(&self.restore_note(cluster_id))
             || self.entries.last().is_none_or(|it| it.cluster_id.is_none() && has_commit(it.commit))
     }
 
@@ -180,14 +201,52 @@ impl<'a> Catalog<'a> {
         own.filter(|it| is_later(it.commit) && !earlier.entries.contains(it)).map(|it| it.number).min()
     }
 
+    /// The last number, if `earlier` has no backup with it, and all that have it are of this history. After a restore,
+    /// only a new number keeps the restored cluster from taking the place over.
+    pub fn number_taken_since(
+        &self,
+        earlier: &Self,
+        has_commit: impl Fn(CommitNumber) -> bool,
+    ) -> Option<u64> {
+        let last = self.last_number();
+        let is_own = self.entries.iter().filter(|it| it.number == last).all(|it| has_commit(it.commit));
+        let is_restored = self.notes.iter().any(|note| note.ends_with(&self.after_last()));
+        (last > earlier.last_number() && is_own && !is_restored).then_some(last)
+    }
+
     pub async fn note_restore(&self, cluster_id: RandomId) -> Result<()> {
         self.place.put(&self.restore_note(cluster_id), "This cluster may back up here next.\n".into()).await
+    }
+
+    pub async fn note_fork(&self, RandomId(cluster_id): RandomId) -> Result<()> {
+        let text = "Two copies of this cluster have taken different writes, so a restore needs --at.\n";
+        self.place.put(&fork_note(cluster_id), text.into()).await
+    }
+
+    /// As `read`, but the latest must also be beyond doubt.
+    pub async fn choose(&self, at: Option<CommitNumber>) -> Result<FilesManifest> {
+        let manifest = self.read(at).await?;
+        match self.entries.last().and_then(|entry| entry.cluster_id).map(fork_note) {
+            Some(note) if at.is_none() && self.notes.contains(&note) => Err(Error::Invalid(format!(
+                "two copies of one cluster have taken different writes, and the backup of one was refused. The latest in \
+                 {place}, of commit {}, may be the wrong one's. Choose one of the commits {:?} with --at. If the one that \
+                 was refused does not matter, delete {place}/{note}",
+                manifest.commit,
+                self.commits(),
+                place = self.place.name
+            ))),
+            _ => Ok(manifest),
+        }
+    }
+
+    fn commits(&self) -> Vec<CommitNumber> {
+        self.entries.iter().map(|entry| entry.commit).collect()
     }
 
     /// The backup of the commit `at`, or else the latest. A damaged one is never passed over for an older.
     pub async fn read(&self, at: Option<CommitNumber>) -> Result<FilesManifest> {
         let place = &self.place.name;
-        let commits = Vec::from_iter(self.entries.iter().map(|entry| entry.commit));
+        let commits = self.commits();
         let choose =
             |problem| Error::Invalid(format!("{problem}. Choose one of the commits {commits:?} with --at"));
         if at.is_none() && self.clusters_at(self.last_number()).len() > 1 {

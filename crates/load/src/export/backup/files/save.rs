@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use bytesize::ByteSize;
 use futures::future::try_join_all;
 use hexad_log::LoadOutcome;
-use hexad_model::{Error, HubState, NodeId, Placement, Result, Shard, ShardId, SnapshotName, Timeline};
+use hexad_model::{
+    Commit, CommitNumber, Error, HubState, NodeId, Placement, Result, Shard, ShardId, SnapshotName, Timeline,
+};
 use hexad_node::backup::{GetLastWrite, GetTokens, Place, PlaceAddress, SINCE, SaveShard, ShardBackup};
 use hexad_node::load::{Audience, GetAudience, ReadCommit};
 use indicatif::ProgressBar;
@@ -33,7 +35,8 @@ pub fn save(cluster: &Cluster, place: &Place, quiet: bool) -> Result<()> {
         session.abandon();
         saved
     })?;
-    let last_write = match cluster.layout().format >= Timeline::LEADERS_DRAW_SINCE {
+    let leaders_draw = cluster.layout().format >= Timeline::LEADERS_DRAW_SINCE;
+    let last_write = match leaders_draw {
         true => cluster.ask_anyone(&GetLastWrite { through: session.load })?,
         false => session.load,
     };
@@ -57,6 +60,9 @@ pub fn save(cluster: &Cluster, place: &Place, quiet: bool) -> Result<()> {
         is_behind.then_some("this cluster lacks commits that were backed up, as a copy or after a rollback")
     };
     if let Some(what) = problem {
+        if is_behind {
+            cluster.runtime.block_on(note_any_fork(cluster, now, last_write, timeline.number_of(last_write)));
+        }
         return Err(Error::Invalid(format!(
             "{what}, and its backup would be restored instead of the latest one in {}, so none was made. \
              Check --endpoint, or run `hexad restore` if you meant that. To back up this cluster, choose a new place",
@@ -64,8 +70,12 @@ pub fn save(cluster: &Cluster, place: &Place, quiet: bool) -> Result<()> {
         )));
     }
     let is_later = |commit| commit > manifest.commit && has_commit(commit);
-    let number =
-        now.number_of_overtaker(&catalog, cluster.id(), is_later).unwrap_or(now.next_number(has_parted));
+    // Until the upgrade the command of 0.2.0 may be under way too, with a number that it took at its start.
+    let shared = now.number_taken_since(&catalog, has_commit).filter(|_| !has_parted);
+    let number = now
+        .number_of_overtaker(&catalog, cluster.id(), is_later)
+        .or(shared)
+        .unwrap_or(now.next_number(has_parted));
     cluster.runtime.block_on(catalog.add(&manifest, cluster.id(), number, timeline.number_of(last_write)))?;
     progress.finish_and_clear();
     if !quiet {
@@ -79,6 +89,18 @@ pub fn save(cluster: &Cluster, place: &Place, quiet: bool) -> Result<()> {
         );
     }
     Ok(())
+}
+
+/// For a cluster that lacks a write of the latest backup. If that lacks one of the cluster's too, restores must know.
+async fn note_any_fork(cluster: &Cluster, catalog: &Catalog<'_>, last_write: Commit, number: CommitNumber) {
+    if catalog.read(None).await.is_ok_and(|latest| !latest.lacks(last_write, number)) {
+        return;
+    }
+    let fork = "this cluster has writes that the latest backup lacks";
+    match catalog.note_fork(cluster.id()).await {
+        Ok(()) => eprintln!("warning: {fork}, so a restore from that place now needs --at."),
+        Err(error) => eprintln!("warning: {fork}, and a restore will not know that: {error}"),
+    }
 }
 
 /// While a hub spreads, its entries may be on either of two shards, and a restore would not know where to look.
@@ -149,8 +171,10 @@ fn save_at(
     shards.sort_unstable_by_key(|saved| saved.shard);
     let commit = layout.timeline.number_of(commit);
     let (bands, prefixes) = (layout.bands.list().to_vec(), own_prefixes(&layout));
+    let numbering = (layout.format >= Timeline::LEADERS_DRAW_SINCE).then(|| layout.timeline.numbering());
+    let hubs = hubs.collect();
     Ok((
-        FilesManifest { commit, shards, hubs: hubs.collect(), tokens, needs_token, bands, prefixes, revoked },
+        FilesManifest { commit, shards, hubs, tokens, needs_token, bands, prefixes, revoked, numbering },
         new_bytes,
     ))
 }
