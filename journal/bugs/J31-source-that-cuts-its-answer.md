@@ -1,4 +1,4 @@
-# J31: an answer that its source has cut is taken for whole (open)
+# J31: an answer that its source has cut is taken for whole (partly fixed)
 
 **Found by** a tester of [the fix for cut downloads](c4-cut-off-load.md).
 
@@ -14,6 +14,15 @@ Virtuoso 7.2.5.1 was run with `ResultSetMaxRows=100`, on 2,496 triples. Each ans
 
 **Not chosen.** Refusing a round number plus one: the limit is any setting, and sound graphs have such sizes.
 
-**A fix left to try.** hexad writes the query of a `SERVICE` itself, so it can check the answer by a `COUNT`, or ask again with an `OFFSET`. So it can for a `LOAD` whose URL shows its query.
-
 **Test.** `J31-source-that-cuts-its-answer.py`, which is expected to fail.
+
+## `SERVICE`: fixed for a cap on solutions
+
+- **Cause.** Only headers were heeded, and a proxy or another engine has none.
+- **Fix.** After an answer of n solutions, `operator/row_caps.rs` asks for a product of `VALUES` with a few more. If that has n too, n is the endpoint's cap. Only then is the pattern counted, or asked for with an `OFFSET` if the endpoint cannot count.
+- **Not chosen.** A count of every answer runs each pattern twice. It also differs from a whole answer if the data has grown or the pattern is random, so sound queries would fail. A last row as a marker needs an `ORDER BY`.
+- **Test.** `federation::row_caps`. With Virtuoso 7.2.5 behind a proxy that drops its headers, three cut answers got a 400. Whole ones of 2, 100, 9,999 and exactly 10,000 solutions passed.
+- **Cost.** One more request for each query, endpoint and node, and again when an answer outgrows the last product. It has about as many solutions as the answer, of one number each. A whole answer of exactly the cap fails if the data grows before its count.
+- **What remains.** An endpoint that fails on the product is believed, or those with SPARQL 1.0 or a limit on the rate of requests would break. A cap of one is not sought. A cut by time or bytes that leaves a well-formed document has no fixed length, and looks like data that changes.
+
+A `LOAD` whose URL shows its query is not checked. A cap counts solutions, which a graph does not show, and `http.load_from` may allow only that URL.

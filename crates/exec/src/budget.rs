@@ -122,6 +122,7 @@ impl Budget {
             request_bytes,
             tasks_at_work: AtomicUsize::new(0),
             service_requests,
+            longest_answers: Mutex::default(),
         })
     }
 
@@ -247,6 +248,8 @@ pub(crate) struct Share {
     tasks_at_work: AtomicUsize,
     /// Has [`SERVICE_REQUESTS_MAX`] permits.
     pub service_requests: Semaphore,
+    /// How many solutions each `SERVICE` has given at once, by a hash of its IRI.
+    pub longest_answers: Mutex<rustc_hash::FxHashMap<u128, usize>>,
 }
 
 impl Share {

@@ -3,6 +3,7 @@
 mod invalid_terms;
 mod kept_connections;
 mod respelled_terms;
+mod row_caps;
 
 use std::collections::HashSet;
 use std::io::Write;

@@ -228,3 +228,15 @@ fn an_infinity_joins_although_the_endpoint_does_not_match_it() {
         "the rows of INF"
     );
 }
+
+#[test]
+fn what_a_blank_node_of_the_pattern_matches_need_not_fit_in_memory() {
+    let (cluster, service) = with_endpoint(Capitals::Kept, NO_LIMITS, |line| {
+        let text = |n| json!({"type": "literal", "value": format!("{n}{}", "x".repeat(50_000))});
+        let rows = if line.contains("@en-GB") { 2000 } else { 0 };
+        Vec::from_iter((0..rows).map(|n| json!({"hexad_row_number0": text(n)})))
+    });
+    let query =
+        format!("{COUNTS} {{ VALUES ?l {{ 'a'@en-GB }} {service} {{ <urn:s> <urn:p> ?l; <urn:q> [] }} }}");
+    assert_eq!(cluster.select(1, &query), [["2000", "0"]]);
+}

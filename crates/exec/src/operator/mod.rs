@@ -22,6 +22,7 @@ mod rank;
 mod rank_by_text;
 mod reduce;
 mod reshape;
+mod row_caps;
 mod search;
 mod service;
 mod sift;

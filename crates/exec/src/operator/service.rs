@@ -13,6 +13,7 @@ use futures::stream::BoxStream;
 use hexad_model::{AnswerRows, Error, Id, Inline, Result, TermKind, TermParts, TermRef};
 use hexad_plan::{Remote, RemoteColumn, Var};
 
+use super::row_caps::{Request, require_whole};
 use super::tag_spellings::{Seen, Spelling, capitalise_tag, has_two_spellings, spelling_filter};
 use super::{Rows, Site, Terms, once, paced, read};
 use crate::budget::SERVICE_REQUESTS_MAX;
@@ -275,7 +276,7 @@ async fn fail_if_caused_by_values(
         let mut grant = site.grant();
         let reserve = &mut |bytes| grant.reserve_required(bytes, "the answer of a SERVICE");
         let (query, names) = query(site, &call.remote, keys, rows, terms, &[])?;
-        let answer = site.federation()?.select(endpoint, query + limit, names, reserve);
+        let answer = site.federation()?.select(endpoint, query.text() + limit, names, reserve);
         match answer.try_for_each(|_| std::future::ready(Ok(()))).await {
             Ok(()) => {
                 return Err(Error::Invalid(format!(
@@ -295,7 +296,7 @@ fn keys<'a>(remote: &'a Remote, rows: &Batch) -> Vec<&'a RemoteColumn> {
     remote.columns.iter().filter(|column| remote.takes_values && rows.get(column.var).is_some()).collect()
 }
 
-/// The text of a request for these `spellings` of rows, and the variables of its answer.
+/// The request for these `spellings` of rows, and the variables of its answer.
 fn query(
     site: &dyn Site,
     remote: &Remote,
@@ -303,7 +304,7 @@ fn query(
     rows: &Batch,
     terms: &RequestTerms,
     spellings: &[Spelling],
-) -> Result<(String, Vec<String>)> {
+) -> Result<(Request, Vec<String>)> {
     let base =
         site.scope().expressions.base_iri.as_ref().map(|base| format!("BASE <{base}>\n")).unwrap_or_default();
     let row_number = row_number_name(&remote.pattern);
@@ -319,7 +320,8 @@ fn query(
         true => hexad_sparql::name_blank_nodes(&remote.pattern, &row_number)?,
         false => (remote.pattern.clone(), Vec::new()),
     };
-    let query = format!("{base}SELECT * {{ {values}{{ {pattern} }} {filter}}}");
+    let group = format!("{{ {values}{{ {pattern} }} {filter}}}");
+    let query = Request { prologue: base, group, unused_name: format!("{row_number}s") };
     let columns = remote.columns.iter().map(|column| column.name.clone());
     Ok((query, columns.chain(blanks).chain([row_number]).collect()))
 }
@@ -425,10 +427,11 @@ async fn send(
     let mut grant = site.grant();
     grant.reserve_required(REQUEST_COPIES * text_bytes, "a request to a SERVICE")?;
     let (query, names) = query(site, remote, keys, rows, terms, spellings)?;
-    let mut pieces = site.federation()?.select(endpoint, query, names, reserve);
+    let mut pieces = site.federation()?.select(endpoint, query.text(), names, reserve);
 
-    let (mut piece_grant, batch_rows) = (site.grant(), site.batch_rows(0));
+    let (mut piece_grant, batch_rows, mut solutions) = (site.grant(), site.batch_rows(0), 0);
     while let Some(answer) = pieces.try_next().await? {
+        solutions += answer.rows;
         piece_grant.reserve_required(
             3 * answer.terms.size_bytes() + 32 * answer.cells.len(),
             "the answer of a SERVICE",
@@ -468,6 +471,9 @@ async fn send(
         }
     }
     site.count_spill(&found.rows);
+    drop(pieces);
+    drop((answer_grant, piece_grant));
+    require_whole(site, endpoint, &query, solutions).await?;
     Ok(found)
 }
 

@@ -1,0 +1,98 @@
+//! An answer that an endpoint cuts without a sign is a failure, and no other answer is taken for one.
+
+use std::io::Write;
+use std::sync::mpsc::{Receiver, channel};
+
+use hexad_tests::{Cluster, Visit, web_server};
+use oxrdf::{Dataset, GraphName, Literal, NamedNode, Quad};
+use sparesults::{QueryResultsFormat, QueryResultsSerializer};
+use spareval::{QueryEvaluator, QueryResults};
+use spargebra::SparqlParser;
+
+#[derive(Clone, Copy)]
+struct Endpoint {
+    triples: u32,
+    /// How many more it has after each request.
+    growth: u32,
+    cap: usize,
+    refused_words: &'static [&'static str],
+}
+
+const CAPPED: Endpoint = Endpoint { triples: 60, growth: 0, cap: 37, refused_words: &[] };
+
+/// Gives a node, the start of a `SERVICE`, and the queries that the endpoint gets.
+fn start(mut endpoint: Endpoint) -> (Cluster, String, Receiver<String>) {
+    let (queries, received) = channel();
+    let web = web_server(move |Visit { body, mut socket, .. }| {
+        let query = percent_encoding::percent_decode(&body["query=".len()..]).decode_utf8().unwrap();
+        queries.send(query.to_string()).ok();
+        if endpoint.refused_words.iter().any(|word| query.contains(word)) {
+            return write!(socket, "HTTP/1.0 400 Bad Request\r\n\r\n").unwrap();
+        }
+        let iri = NamedNode::new_unchecked;
+        let quad = |n| Quad::new(iri("urn:s"), iri("urn:p"), Literal::from(n), GraphName::DefaultGraph);
+        let (dataset, evaluator) =
+            (Dataset::from_iter((0..endpoint.triples).map(quad)), QueryEvaluator::new());
+        endpoint.triples += endpoint.growth;
+        let query = SparqlParser::new().parse_query(&query).unwrap();
+        let Ok(QueryResults::Solutions(solutions)) = evaluator.prepare(&query).execute(&dataset) else {
+            panic!("{query}")
+        };
+        let head = b"HTTP/1.0 200 OK\r\nContent-Type: application/sparql-results+json\r\n\r\n".to_vec();
+        let mut reply = QueryResultsSerializer::from_format(QueryResultsFormat::Json)
+            .serialize_solutions_to_writer(head, solutions.variables().to_vec())
+            .unwrap();
+        solutions.take(endpoint.cap).for_each(|solution| reply.serialize(&solution.unwrap()).unwrap());
+        socket.write_all(&reply.finish().unwrap()).unwrap();
+    });
+    let cluster = Cluster::builder().nodes(1).set("http.services", &format!("['{web}/']")).start();
+    (cluster, format!("SERVICE <{web}/>"), received)
+}
+
+#[test]
+fn an_answer_that_is_cut_without_a_sign_fails() {
+    for refused_words in [&[][..], &["COUNT"], &["COUNT", "OFFSET"]] {
+        let (cluster, service, _) = start(Endpoint { refused_words, ..CAPPED });
+        for values in ["", "VALUES ?s { <urn:s> <urn:t> }"] {
+            let reply = cluster.query(1, &format!("SELECT * {{ {values} {service} {{ ?s <urn:p> ?o }} }}"));
+            assert!(reply.status == 400 && reply.text().contains("at 37 solutions"), "{}", reply.text());
+        }
+        let silent = service.replace("SERVICE", "SERVICE SILENT");
+        let query = format!("SELECT (COUNT(*) AS ?n) (COUNT(?o) AS ?m) {{ {silent} {{ ?s <urn:p> ?o }} }}");
+        assert_eq!(cluster.select(1, &query), [["1", "0"]]);
+
+        let ours = String::from_iter((0..60).map(|n| format!("<urn:s> <urn:p> {n} . ")));
+        cluster.update(1, &format!("INSERT DATA {{ {ours} }}")).ok();
+        let prune = format!(
+            "DELETE {{ ?s ?p ?o }} WHERE {{ ?s ?p ?o MINUS {{ {service} {{ ?s ?p ?o FILTER(true) }} }} }}"
+        );
+        assert_eq!(cluster.update(1, &prune).status, 400);
+        assert_eq!(cluster.select(1, "SELECT * { ?s ?p ?o }").len(), 60);
+    }
+}
+
+#[test]
+fn a_whole_answer_passes_even_at_the_cap_or_while_the_data_grows() {
+    let all = "?s <urn:p> ?o";
+    for (endpoint, pattern, rows) in [
+        (Endpoint { triples: 36, ..CAPPED }, all, 36),
+        (Endpoint { triples: 37, ..CAPPED }, all, 37),
+        (Endpoint { triples: 37, refused_words: &["COUNT"], ..CAPPED }, all, 37),
+        (Endpoint { triples: 27, growth: 20, ..CAPPED }, all, 27),
+        (Endpoint { triples: 30, refused_words: &["COUNT", "VALUES", "OFFSET"], ..CAPPED }, all, 30),
+        (CAPPED, "SELECT * { ?s <urn:p> ?o } LIMIT 37", 37),
+    ] {
+        let (cluster, service, _) = start(endpoint);
+        assert_eq!(cluster.select(1, &format!("SELECT * {{ {service} {{ {pattern} }} }}")).len(), rows);
+    }
+}
+
+#[test]
+fn an_endpoint_that_gives_longer_answers_is_tested_once_and_counts_nothing() {
+    let (cluster, service, queries) = start(Endpoint { triples: 700, cap: 1000, ..CAPPED });
+    let values = String::from_iter((0..700).map(|n| format!("{n} ")));
+    let query = format!("SELECT * {{ VALUES ?o {{ {values} }} {service} {{ ?s <urn:p> ?o }} }}");
+    assert_eq!(cluster.select(1, &query).len(), 700);
+    let others = Vec::from_iter(queries.try_iter().filter(|query| !query.contains("SELECT *")));
+    assert!(others.len() == 1 && !others[0].contains("urn:p"), "{others:?}");
+}
