@@ -10,6 +10,5 @@ Each fix stays, since the bug before it lost data or gave a wrong answer. No fur
 | df4a536d | A failed `LOAD SILENT` refuses updates that replace nothing from it. | `selected_by` pairs every graph that is read with every one that is written. A later emptying counts as a replacement. |
 | d28529db | An old disk with one damaged ordering cannot be recovered to before a hub's erasure. | `inline_hubs` is `None` for any damaged store. Read it from a sound ordering. |
 | 3070c080 | After a purge, a large update that takes over a fifth of its timeout can conflict with itself. | Only its fourth attempt numbers every term. Do that in the last that fits. |
-| 27a9fcfb | A `SERVICE` join on a tag fetches what `[]` matches, and can get a 422. | Ask for a hash of those variables. |
 
 **Tests.** `X21-other-spellings-of-a-copy.py` has the first, and `rewrite-after-an-empty-inbox.py` the third. Both are expected to fail. The others have none.

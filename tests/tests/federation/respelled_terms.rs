@@ -230,13 +230,25 @@ fn an_infinity_joins_although_the_endpoint_does_not_match_it() {
 }
 
 #[test]
-fn what_a_blank_node_of_the_pattern_matches_need_not_fit_in_memory() {
-    let (cluster, service) = with_endpoint(Capitals::Kept, NO_LIMITS, |line| {
-        let text = |n| json!({"type": "literal", "value": format!("{n}{}", "x".repeat(50_000))});
-        let rows = if line.contains("@en-GB") { 2000 } else { 0 };
-        Vec::from_iter((0..rows).map(|n| json!({"hexad_row_number0": text(n)})))
-    });
-    let query =
-        format!("{COUNTS} {{ VALUES ?l {{ 'a'@en-GB }} {service} {{ <urn:s> <urn:p> ?l; <urn:q> [] }} }}");
-    assert_eq!(cluster.select(1, &query), [["2000", "0"]]);
+fn what_a_blank_node_of_the_pattern_matches_need_not_fit_in_memory_or_on_disk() {
+    let remote = Cluster::builder().nodes(1).memory("1GiB").start();
+    let insert = |data: String| remote.update(1, &format!("INSERT DATA {{ {data} }}")).ok();
+    insert("<urn:wide> <urn:l> 'wide'@en-GB; <urn:0> 1, [], <urn:x>. <urn:many> <urn:l> 'many'@en-GB".into());
+    for n in 0..5 {
+        insert(format!("<urn:wide> <urn:{n}> '{}'", "x".repeat(2_000_000)));
+        insert(String::from_iter(
+            (0..100).map(|m| format!("<urn:many> <urn:0> '{n} {m}{}' . ", "x".repeat(30_000))),
+        ));
+    }
+    let endpoint = format!("{}/sparql", remote.url(1));
+    let builder = Cluster::builder().nodes(1).memory("128MiB").set("spill_bytes_max", "1000000");
+    let cluster = builder.set("http.services", &format!("['{endpoint}']")).start();
+    let counts =
+        [("wide", "; <urn:1> []; <urn:2> []; <urn:3> []; <urn:4> []"), ("many", "")].map(|(label, more)| {
+            let service = format!("SERVICE <{endpoint}> {{ ?x <urn:l> ?l; <urn:0> [] {more} }}");
+            let reply =
+                cluster.query(1, &format!("{COUNTS} {{ VALUES ?l {{ '{label}'@en-GB }} {service} }}"));
+            if reply.status == 200 { reply.rows()[0][0].to_string() } else { reply.text().to_string() }
+        });
+    assert_eq!(counts, ["4", "500"]);
 }

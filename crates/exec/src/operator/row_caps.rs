@@ -13,9 +13,10 @@ use super::Site;
 /// Look-ups and aggregates are spared the second request.
 const CAP_MIN: usize = 2;
 
-/// A `SELECT *`, in the parts that a question about its answer needs.
+/// A `SELECT`, in the parts that a question about its answer needs.
 pub(super) struct Request {
     pub prologue: String,
+    pub projection: String,
     /// With its braces.
     pub group: String,
     /// A name that no variable of the `group` has.
@@ -24,7 +25,7 @@ pub(super) struct Request {
 
 impl Request {
     pub fn text(&self) -> String {
-        format!("{}SELECT * {}", self.prologue, self.group)
+        format!("{}SELECT {} {}", self.prologue, self.projection, self.group)
     }
 }
 
@@ -61,7 +62,7 @@ async fn is_cap(site: &dyn Site, endpoint: &str, len: usize) -> Result<bool> {
 
 /// Whether the `endpoint` confirms that the `request` has no more than `len` solutions.
 async fn ends_at(site: &dyn Site, endpoint: &str, request: &Request, len: usize) -> Result<bool> {
-    let Request { prologue, group, unused_name: name } = request;
+    let Request { prologue, group, unused_name: name, .. } = request;
     let count = format!("{prologue}SELECT (COUNT(*) AS ?{name}) {group}");
     if let Some(Column { number: Some(count), .. }) = column(site, endpoint, count, name).await? {
         return Ok(count <= len);

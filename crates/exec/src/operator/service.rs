@@ -14,7 +14,7 @@ use hexad_model::{AnswerRows, Error, Id, Inline, Result, TermKind, TermParts, Te
 use hexad_plan::{Remote, RemoteColumn, Var};
 
 use super::row_caps::{Request, require_whole};
-use super::tag_spellings::{Seen, Spelling, capitalise_tag, has_two_spellings, spelling_filter};
+use super::tag_spellings::{Seen, Spelling, capitalise_tag, digest_of, has_two_spellings, spelling_filter};
 use super::{Rows, Site, Terms, once, paced, read};
 use crate::budget::SERVICE_REQUESTS_MAX;
 use crate::physical::Call;
@@ -321,7 +321,8 @@ fn query(
         false => (remote.pattern.clone(), Vec::new()),
     };
     let group = format!("{{ {values}{{ {pattern} }} {filter}}}");
-    let query = Request { prologue: base, group, unused_name: format!("{row_number}s") };
+    let query =
+        Request { prologue: base, projection: "*".into(), group, unused_name: format!("{row_number}s") };
     let columns = remote.columns.iter().map(|column| column.name.clone());
     Ok((query, columns.chain(blanks).chain([row_number]).collect()))
 }
@@ -412,21 +413,60 @@ async fn send(
     keys: &[&RemoteColumn],
     spellings: &[Spelling],
 ) -> Result<Found> {
-    let numbers = &Vec::from_iter(spellings.iter().map(|it| it.row))[..];
-    let mut found = Found { rows: site.buffer(), len: 0, seen: Seen::new(site.grant(), spellings) };
-    let mut answer_grant = site.grant();
-    let reserve = &mut |bytes| answer_grant.reserve_required(bytes, "the answer of a SERVICE");
-    let Some(TermParts::Iri(endpoint)) = terms.get(*endpoint, numbers[0] as usize).map(|term| term.parts())
-    else {
+    let endpoint = terms.get(*endpoint, spellings[0].row as usize);
+    let Some(TermParts::Iri(endpoint)) = endpoint.map(|term| term.parts()) else {
         return Err(Error::Invalid(
             "the variable after SERVICE is bound to something other than an IRI".into(),
         ));
     };
     // A term is fetched once, but written out for each row that has it.
-    let text_bytes: usize = numbers.iter().map(|&row| terms.sent_size(keys.iter().copied(), row).bytes).sum();
+    let text_bytes: usize =
+        spellings.iter().map(|it| terms.sent_size(keys.iter().copied(), it.row).bytes).sum();
     let mut grant = site.grant();
     grant.reserve_required(REQUEST_COPIES * text_bytes, "a request to a SERVICE")?;
-    let (query, names) = query(site, remote, keys, rows, terms, spellings)?;
+    let (mut query, mut names) = query(site, remote, keys, rows, terms, spellings)?;
+    let sent = Sent { endpoint, remote, rows, has_keys: !keys.is_empty(), spellings };
+    let named_blanks = remote.columns.len()..names.len() - 1;
+    let no_room = match join_answer(site, &sent, &query, names.clone()).await {
+        Err(error @ Error::OverBudget(_)) if !named_blanks.is_empty() => error,
+        found => return found,
+    };
+
+    // What a `[]` matches may be too long to read, and is needed only to tell solutions apart.
+    let projection = names.iter_mut().enumerate().map(|(position, name)| {
+        if !named_blanks.contains(&position) {
+            return format!("?{name} ");
+        }
+        let digest = digest_of(name);
+        name.push('h');
+        format!("({digest} AS ?{name}) ")
+    });
+    query.projection = projection.collect();
+    match join_answer(site, &sent, &query, names).await {
+        Err(Error::Invalid(_)) => Err(no_room),
+        found => found,
+    }
+}
+
+/// The rows that a request is made for.
+struct Sent<'a> {
+    endpoint: &'a str,
+    remote: &'a Remote,
+    rows: &'a Batch,
+    has_keys: bool,
+    spellings: &'a [Spelling],
+}
+
+async fn join_answer(
+    site: &dyn Site,
+    &Sent { endpoint, remote, rows, has_keys, spellings }: &Sent<'_>,
+    query: &Request,
+    names: Vec<String>,
+) -> Result<Found> {
+    let (numbers, width) = (&Vec::from_iter(spellings.iter().map(|it| it.row))[..], remote.columns.len());
+    let mut found = Found { rows: site.buffer(), len: 0, seen: Seen::new(site.grant(), spellings) };
+    let mut answer_grant = site.grant();
+    let reserve = &mut |bytes| answer_grant.reserve_required(bytes, "the answer of a SERVICE");
     let mut pieces = site.federation()?.select(endpoint, query.text(), names, reserve);
 
     let (mut piece_grant, batch_rows, mut solutions) = (site.grant(), site.batch_rows(0), 0);
@@ -436,23 +476,25 @@ async fn send(
             3 * answer.terms.size_bytes() + 32 * answer.cells.len(),
             "the answer of a SERVICE",
         )?;
-        let ids = site.ids_of(&answer.terms.iter().collect::<Vec<_>>()).await?;
-        let id = |solution: usize, position| {
-            ids.get(answer.cells[solution * answer.width + position] as usize)
-                .map_or(Id::UNBOUND, |found| found.0)
-        };
+        // Only the terms of the query's own variables get ids, since those are kept until it ends.
+        let cells = Vec::from_iter((0..answer.rows).flat_map(|solution| answer.row(solution).take(width)));
+        let mut ids = site.ids_of(&Vec::from_iter(cells.iter().flatten().copied())).await?.into_iter();
+        let ids = Vec::from_iter(
+            cells.iter().map(|cell| cell.and_then(|_| ids.next()).map_or(Id::UNBOUND, |it| it.0)),
+        );
+        let id = |solution: usize, position: usize| ids[solution * width + position];
         // Without keys every solution joins every row, so the pairs are made a batch at a time.
         let (mut ours, mut theirs) = (Vec::new(), Vec::new());
         for solution in 0..answer.rows {
-            if keys.is_empty() {
+            if !has_keys {
                 ours.extend_from_slice(numbers);
             } else {
                 let stray = || Error::Invalid(format!("{endpoint} did not keep to the VALUES it was sent"));
                 // The position after the last is that of the padding.
                 let position =
                     owner(&answer, solution).filter(|&it| it <= numbers.len()).ok_or_else(stray)?;
-                let ids = (0..answer.width - 1).map(|it| id(solution, it));
-                if position < numbers.len() && found.seen.is_new(position, numbers[position], ids)? {
+                let terms = answer.row(solution).take(answer.width - 1);
+                if position < numbers.len() && found.seen.is_new(position, numbers[position], terms)? {
                     ours.push(numbers[position]);
                 }
             }
@@ -473,7 +515,7 @@ async fn send(
     site.count_spill(&found.rows);
     drop(pieces);
     drop((answer_grant, piece_grant));
-    require_whole(site, endpoint, &query, solutions).await?;
+    require_whole(site, endpoint, query, solutions).await?;
     Ok(found)
 }
 

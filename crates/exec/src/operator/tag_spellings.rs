@@ -4,8 +4,9 @@
 //! solutions of two that share one. An endpoint that ignores case gives each solution twice, and the copy is left out here.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::Hash;
 
-use hexad_model::{Id, Result, TermParts, TermRef};
+use hexad_model::{Result, TermParts, TermRef};
 use hexad_plan::Var;
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -43,6 +44,12 @@ pub(super) fn spelling_filter(row_number: &str, spellings: &[Spelling]) -> Strin
         return String::new();
     };
     format!("FILTER(?{row_number} < {first} && ?{row_number} >= -{first} || {KEEPS_CAPITALS}) ")
+}
+
+/// A short value that differs wherever that of the variable `name` does.
+pub(super) fn digest_of(name: &str) -> String {
+    let kind = format!(r#"LCASE(LANG(?{name})), COALESCE(STR(DATATYPE(?{name})), "")"#);
+    format!("IF(isLiteral(?{name}), CONCAT(MD5(STR(?{name})), {kind}), ?{name})")
 }
 
 pub(super) fn has_two_spellings(term: TermRef<'_>) -> bool {
@@ -93,10 +100,16 @@ impl Seen {
     }
 
     /// Whether no other spelling of the `row` has found this solution first.
-    pub fn is_new(&mut self, spelling: usize, row: u32, solution: impl Iterator<Item = Id>) -> Result<bool> {
+    pub fn is_new<'a>(
+        &mut self,
+        spelling: usize,
+        row: u32,
+        solution: impl Iterator<Item = Option<TermRef<'a>>>,
+    ) -> Result<bool> {
         let Some(solutions) = &mut self.solutions else { return Ok(true) };
         let (spelling, mut hasher) = (spelling as u32, Xxh3Default::new());
-        solution.map(|id| id.0).chain([row.into()]).for_each(|it| hasher.update(&it.to_le_bytes()));
+        row.hash(&mut hasher);
+        solution.for_each(|term| term.map(|it| it.encoded()).hash(&mut hasher));
         self.grant.reserve_required((solutions.len() + 1) * SEEN_BYTES, "the answer of a SERVICE")?;
         let finders =
             solutions.entry(hasher.digest128()).or_insert(Finders { earliest: spelling, least: spelling });
