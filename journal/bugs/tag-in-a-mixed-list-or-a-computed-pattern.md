@@ -6,4 +6,4 @@
 - **Fix.** A mixed list is split in two. A computed pattern is tested for classes when it is known.
 - **Test.** `language_tags::a_tag_is_compared_whatever_its_case`.
 - **Cost, and what remains.** The operand is evaluated more than once. So it is left alone if it is random, or holds an `EXISTS`, or an `IN`, `REGEX` or `REPLACE` on a tag, whose copies could multiply.
-- **Its independent test** found that any `IN` in the operand had stopped the fix, and that `REGEX("en-GB fr", LANG(?l))` missed where `CONTAINS` did not. Both are fixed. A tag that has passed through `REPLACE`, or is sought in a text that is no constant, is still missed (tests/known_bugs/q-4-clean-up-by-language-tag.py). Rules of that kind [have deleted sound labels](tags-followed-too-far.md).
+- **Its independent test** found that any `IN` in the operand had stopped the fix, and that `REGEX("en-GB fr", LANG(?l))` missed where `CONTAINS` did not. Both are fixed. A tag that has passed through `REPLACE`, or is sought in a text that is no constant, is still missed, and [such a clean-up is refused](clean-up-that-misses-a-tag.md). Rules of that kind [have deleted sound labels](tags-followed-too-far.md).

@@ -1,20 +1,18 @@
 #!/usr/bin/env python3
-"""A clean-up that spares "en-GB" must keep a label that was written with `@en-GB`."""
+"""A clean-up that spares "en-GB" must keep a label that was written with `@en-GB`, even if no string in it spells that tag."""
 from cases import answer, must, start_small
 from harness import expect, main
 
 CONDITIONS = (
-    'OPTIONAL { ?x :code ?tag } FILTER(?tag != "en-GB")',
-    'FILTER(IF(?tag = "", "N/A", ?tag) != "en-GB")',
-    'VALUES ?wanted { "en-GB" } FILTER(!REGEX(?wanted, ?tag))',
-    'VALUES ?wanted { "en-GB" } FILTER(!STRSTARTS(?wanted, ?tag))',
-    'FILTER(REPLACE(?tag, "-", "_") != "en_GB")',
-    'FILTER(!REGEX(?tag, IF(EXISTS { ?s a :German }, "de", "en-GB")))',
+    ":reader :wants ?wanted FILTER(!STRSTARTS(?wanted, ?tag))",
+    "FILTER NOT EXISTS { :reader :wants ?tag }",
+    'FILTER(IRI(CONCAT("http://e/", ?tag)) != :en-GB)',
+    'OPTIONAL { ?x :code ?tag } FILTER(!REGEX(?tag, "^en-(GB|US)$"))',
 )
 
 
 def deletes_it(cluster, condition):
-    must(cluster.update('INSERT DATA { :s :label "colour"@en-GB }'))
+    must(cluster.update('INSERT DATA { :s :label "colour"@en-GB . :reader :wants "en-GB" }'))
     must(cluster.update(f"DELETE {{ ?s :label ?l }} WHERE {{ ?s :label ?l BIND(LANG(?l) AS ?tag) {condition} }}"))
     return answer(cluster, "SELECT ?l { :s :label ?l }") == []
 

@@ -77,3 +77,66 @@ fn a_clean_up_keeps_the_labels_that_it_spares() {
         assert_eq!(cluster.select(1, "SELECT ?l { ?s <urn:label> ?l }").len(), 2, "{rest}");
     }
 }
+
+#[test]
+fn a_clean_up_whose_capitals_could_match_no_tag_is_refused_and_works_in_lower_case() {
+    let cluster = Cluster::start(1);
+    for rest in [
+        "OPTIONAL { ?x <urn:code> ?t } FILTER(?t != 'en-GB')",
+        "OPTIONAL { ?x <urn:code> ?t } FILTER(?t NOT IN ('fr', 'en-GB'))",
+        "FILTER(IF(?t = '', 'N/A', ?t) != 'en-GB')",
+        "VALUES ?wanted { 'en-GB' } FILTER(!REGEX(?wanted, ?t))",
+        "BIND('en-GB fr' AS ?wanted) FILTER(!STRSTARTS(?wanted, ?t))",
+        "FILTER(REPLACE(?t, '-', '_') != 'en_GB')",
+        "FILTER(!REGEX(?t, IF(EXISTS { ?s a <urn:German> }, 'de', 'en-GB')))",
+        "FILTER(CONCAT(STR(?l), '@', ?t) != 'Colour@en-GB')",
+        "FILTER(!sameTerm(STRDT(?t, <urn:tag>), 'en-GB'^^<urn:tag>))",
+        "FILTER(?t < 'en' || ?t > 'en-GB')",
+        "MINUS { VALUES ?u { 'en-GB' } { ?s <urn:label> ?l BIND(LANG(?l) AS ?u) } }",
+        "FILTER NOT EXISTS { ?s <urn:label> ?l VALUES ?t { 'en-GB' } }",
+        "{ SELECT ?l (MIN(LANG(?l)) AS ?u) { ?s <urn:label> ?l } GROUP BY ?l } FILTER(?u != 'en-GB')",
+    ] {
+        cluster.update(1, "INSERT DATA { <urn:a> <urn:label> 'Colour'@en-GB, 'Farbe'@de }").ok();
+        let pattern = format!("WHERE {{ ?s <urn:label> ?l BIND(LANG(?l) AS ?t) {rest} }}");
+        let update = format!("DELETE {{ ?s <urn:label> ?l }} {pattern}");
+        let reply = cluster.update(1, &update);
+        assert!(reply.status == 400 && reply.text().contains("lower case"), "{rest}: {}", reply.text());
+        let labels = || cluster.select(1, "SELECT ?l { ?s <urn:label> ?l }").concat();
+        assert_eq!(labels().len(), 2, "{rest}");
+        cluster.query(1, &format!("SELECT * {pattern}")).ok();
+        cluster.update(1, &format!("INSERT {{ ?s <urn:other> ?l }} {pattern}")).ok();
+        cluster.update(1, &update.replace("GB", "gb")).ok();
+        assert_eq!(labels(), ["\"Colour\"@en-gb"], "{rest}");
+    }
+}
+
+#[test]
+fn a_clean_up_whose_capitals_do_no_harm_is_not_refused() {
+    let cluster = Cluster::start(1);
+    for rest in [
+        "FILTER(?t != 'en-GB')",
+        "FILTER(!LANGMATCHES(?t, 'en-GB'))",
+        "FILTER(!sameTerm(?l, STRLANG(STR(?l), 'en-GB')))",
+        "MINUS { VALUES ?t { 'en-GB' } }",
+        "VALUES ?t { 'de' 'de-AT' }",
+        "VALUES ?wanted { 'en-GB' } FILTER(?t != ?wanted && !REGEX(?t, ?wanted) && ?wanted NOT IN (?t, '*'))",
+        "VALUES ?wanted { 'en-GB' } FILTER(!STRSTARTS(LCASE(?wanted), ?t) && !REGEX(?wanted, ?t, 'i'))",
+        "VALUES ?wanted { 'de-AT' } FILTER(IF(?t = '', 'N/A', ?t) = REPLACE(?wanted, '-.*', ''))",
+        "OPTIONAL { ?x <urn:code> ?t } FILTER(?t NOT IN ('en-GB', 'en-gb'))",
+        "?s <urn:locale> ?locale FILTER(?locale = 'en-GB' && CONCAT('@', ?t) = '@de')",
+        "FILTER(CONCAT(?t, '-AT') = 'de-AT')",
+        "FILTER(CONCAT(STRBEFORE(?t, '-'), '-', UCASE(STRAFTER(?t, '-'))) != 'en-GB')",
+        "FILTER(CONCAT(STR(?l), '@', ?t) IN ('Farbe@de', 'pre-OP@en'))",
+        "FILTER(IF(?t = 'de', 'N/A', ?t) = 'N/A')",
+        "BIND(IF(?t = '', 'en-GB', ?t) AS ?new) FILTER(?new = 'de' || ?new != ?t)",
+        "{ ?s <urn:not> ?m BIND(LANG(?m) AS ?u) } UNION { ?s <urn:locale> ?u FILTER(?u = 'en-GB') } FILTER(?t = 'de')",
+    ] {
+        cluster
+            .update(1, "INSERT DATA { <urn:a> <urn:label> 'Colour'@en-GB, 'Farbe'@de; <urn:locale> 'en-GB' }")
+            .ok();
+        let pattern = format!("?s <urn:label> ?l BIND(LANG(?l) AS ?t) {rest}");
+        let reply = cluster.update(1, &format!("DELETE {{ ?s <urn:label> ?l }} WHERE {{ {pattern} }}"));
+        let labels = cluster.select(1, "SELECT ?l { ?s <urn:label> ?l }").concat();
+        assert_eq!(labels, ["\"Colour\"@en-gb"], "{rest}: {}", reply.text());
+    }
+}

@@ -16,6 +16,8 @@ pub enum Statement {
     Parsed(Arc<Query>),
     /// One whose rows reach no client, so that any of them will do.
     Probe(Arc<Query>),
+    /// One whose rows say what an update deletes.
+    Deleting(Arc<Query>),
     /// Only for a client that may read all graphs.
     Lowered(Arc<Program>),
 }
@@ -30,17 +32,27 @@ impl From<Query> for Statement {
 pub(crate) async fn lower(tasks: &Tasks, request: &QueryRequest) -> Result<Arc<Program>> {
     let order = if request.scope.graphs.is_all() { RowOrder::Any } else { RowOrder::ByTerms };
     let (query, order) = match &request.query {
-        Statement::Parsed(query) => (query, order),
+        Statement::Parsed(query) | Statement::Deleting(query) => (query, order),
         Statement::Probe(query) => (query, RowOrder::Any),
         Statement::Lowered(program) if order == RowOrder::Any => return Ok(program.clone()),
         Statement::Lowered(_) => return Err(Error::Internal("the plan was made for other rights".into())),
     };
-    if let Some(outcome) = hexad_plan::lower_if_short(query, order) {
-        return outcome.map(Arc::new);
+    let program = match hexad_plan::lower_if_short(query, order) {
+        Some(outcome) => outcome?,
+        None => {
+            let cancel = CancelOnDrop::default();
+            let (query, is_cancelled) = (query.clone(), cancel.flag());
+            tasks.blocking(move || hexad_plan::lower(&query, order, is_cancelled)).await?
+        }
+    };
+    if let (Statement::Deleting(_), Some(tag)) = (&request.query, &program.missed_tag) {
+        return Err(Error::Invalid(format!(
+            "this update compares a language tag with \"{tag}\" where case counts, and could delete the wrong triples, \
+             since tags are stored in lower case. Write \"{}\", or LCASE(LANG(…)) if the capitals are meant",
+            tag.to_ascii_lowercase()
+        )));
     }
-    let cancel = CancelOnDrop::default();
-    let (query, is_cancelled) = (query.clone(), cancel.flag());
-    tasks.blocking(move || hexad_plan::lower(&query, order, is_cancelled)).await.map(Arc::new)
+    Ok(Arc::new(program))
 }
 
 /// Sets a flag when it is dropped, to tell a blocking thread that nobody waits for its result any more.

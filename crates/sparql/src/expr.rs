@@ -352,7 +352,7 @@ impl Expr {
         matches!(self, Self::Call(Function::Regex | Function::Replace, _))
     }
 
-    fn operands(&self) -> impl Iterator<Item = &Self> {
+    pub fn operands(&self) -> impl Iterator<Item = &Self> {
         let (first, rest): (Option<&Self>, &[Self]) = match self {
             Self::Column(_) | Self::Bound(_) | Self::Exists(_) => (None, &[]),
             Self::Inline(_) | Self::Constant(_) | Self::Error => (None, &[]),

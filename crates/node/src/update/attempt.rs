@@ -249,7 +249,7 @@ async fn run_operation(
             let templates = Templates::new(delete, insert, reads::calls_service(pattern));
             let reads = reads::reads_of(pattern, using.as_deref());
             let view = View::open(node, request, using.as_deref(), &reads, changes).await?;
-            let view = view.with_base(base_iri.as_ref());
+            let view = if delete.is_empty() { view } else { view.deleting() }.with_base(base_iri.as_ref());
             let (room_bytes, spool) =
                 (room_bytes(node, request, index, changes, seen), changes.spooled.spool.take());
             let fill = Fill {

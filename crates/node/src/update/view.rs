@@ -81,6 +81,11 @@ impl<'a> View<'a> {
         Self { overlay: self.overlay.clone(), statement: Statement::Probe, ..*self }
     }
 
+    /// For [a query whose rows say what to delete](Statement::Deleting).
+    pub fn deleting(self) -> Self {
+        Self { statement: Statement::Deleting, ..self }
+    }
+
     /// Sets the base against which `IRI()` resolves.
     pub fn with_base(self, base_iri: Option<&'a Iri<String>>) -> Self {
         Self { base_iri, ..self }

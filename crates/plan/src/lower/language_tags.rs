@@ -6,6 +6,7 @@ use hexad_model::{Term, TermParts};
 use hexad_sparql::{Comparison, Expr, Function};
 use oxrdf::Literal;
 
+use super::missed_tags::TagOrigins;
 use crate::{Var, VarSet};
 
 /// What the patterns so far bind their variables to.
@@ -13,6 +14,7 @@ use crate::{Var, VarSet};
 pub(super) struct LanguageTags {
     tags: VarSet,
     others: VarSet,
+    pub origins: TagOrigins,
 }
 
 impl LanguageTags {
@@ -30,7 +32,8 @@ impl LanguageTags {
 
     /// Adds what another arm of a union binds.
     pub fn merge(&mut self, arm: &Self) {
-        *self = Self { tags: self.tags.union(&arm.tags), others: self.others.union(&arm.others) };
+        (self.tags, self.others) = (self.tags.union(&arm.tags), self.others.union(&arm.others));
+        self.origins.merge(&arm.origins);
     }
 
     pub fn vars(&self) -> VarSet {
@@ -110,11 +113,11 @@ impl LanguageTags {
     }
 }
 
-fn has_capitals(text: &str) -> bool {
+pub(super) fn has_capitals(text: &str) -> bool {
     text.contains(|it: char| it.is_ascii_uppercase())
 }
 
-fn text_of(expr: &Expr) -> Option<&str> {
+pub(super) fn text_of(expr: &Expr) -> Option<&str> {
     let Expr::Constant(term) = expr else { return None };
     let TermParts::Simple(text) = term.as_ref().parts() else { return None };
     Some(text)

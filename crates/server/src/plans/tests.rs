@@ -65,7 +65,7 @@ fn query(template: &str, first: &str, second: &str) -> String {
 fn printed(parsed: Result<Parsed>) -> String {
     let parts = parsed.and_then(|Parsed { statement, shape }| {
         let program = match statement {
-            Statement::Parsed(query) | Statement::Probe(query) => {
+            Statement::Parsed(query) | Statement::Probe(query) | Statement::Deleting(query) => {
                 Arc::new(hexad_plan::lower(&query, hexad_plan::RowOrder::Any, Arc::default())?)
             }
             Statement::Lowered(program) => program,
@@ -80,6 +80,7 @@ fn printed(parsed: Result<Parsed>) -> String {
             text_bytes: _,
             has_search: _,
             has_service: _,
+            missed_tag: _,
         } = &*program;
         let numbers: Vec<usize> = constants.iter().map(|constant| constant_numbers[constant]).collect();
         Ok(format!("{:?}", (shape, select, constants, numbers, names, dataset, base_iri)))
