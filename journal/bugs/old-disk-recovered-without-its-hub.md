@@ -8,7 +8,10 @@
 
 **Fix.** Each store's report lists the inline objects on its object side that belong to other shards. Only a hub has such entries. If the commit to go on from is before `Hubs::known_from`, those become hubs again, and all hubs are spread. To refuse the commit was simpler, but would give up the only copy that is left.
 
-**What is left.** A damaged store gives no such list, so it cannot be recovered at such a commit.
+**A regression,** found by the independent test of this fix. A damaged store gave no such list, so one bad file kept the old disk from being recovered. The list is now read from any sound ordering of the object side.
+The test damages `Spo`, and then `Ops` and `Osp`.
+
+**What is left.** By reading: a store that has lost all three of those, or has to replay the log, cannot be recovered at such a commit. Nothing at hand says which numbers were hubs.
 
 **Test.** `tests/known_bugs/fixed/R7-old-disk-recovered-without-its-hub.py`.
 

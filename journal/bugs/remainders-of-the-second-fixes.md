@@ -8,7 +8,6 @@ Each fix stays, since the bug before it lost data or gave a wrong answer. No fur
 | df4a536d | A timestamp that is inserted first lets an empty default graph replace a graph. | `is_inbox` takes any template for another source. Demand a copy from a graph with triples. |
 | df4a536d | An empty inbox, and then a rewrite in place, gets a 400. | A graph that is refilled from the solutions that delete it counts as cleared. |
 | df4a536d | A failed `LOAD SILENT` refuses updates that replace nothing from it. | `selected_by` pairs every graph that is read with every one that is written. A later emptying counts as a replacement. |
-| d28529db | An old disk with one damaged ordering cannot be recovered to before a hub's erasure. | `inline_hubs` is `None` for any damaged store. Read it from a sound ordering. |
 | 3070c080 | After a purge, a large update that takes over a fifth of its timeout can conflict with itself. | Only its fourth attempt numbers every term. Do that in the last that fits. |
 
 **Tests.** `X21-other-spellings-of-a-copy.py` has the first, and `rewrite-after-an-empty-inbox.py` the third. Both are expected to fail. The others have none.

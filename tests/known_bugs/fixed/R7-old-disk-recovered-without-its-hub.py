@@ -2,6 +2,7 @@
 """An old disk that has heard of a hub's erasure, and is then recovered alone, must find its triples by that number."""
 import contextlib
 import json
+import re
 import shutil
 import subprocess
 
@@ -11,6 +12,18 @@ from harness import expect, http, main, wait_until
 NUMBER = 87345120968431
 SOME = "SELECT ?s { ?s :donor ?o } LIMIT 200"
 SETTINGS = "voters_max=3 flush_interval=200ms review_interval=100ms hub_entries_min=2000 copy_bytes_per_second=20000"
+
+
+def damage(folder, orders):
+    """The manifest is MessagePack, and gives each file's number and then its ordering."""
+    piece = rb"\xa6number([\x00-\x7f]|\xcc.|\xcd..)(?:(?!\xa6number).)*?\xa5order\xa3(...)"
+    damaged = set()
+    for manifest in folder.glob("shards/*/manifest"):
+        for number, order in re.findall(piece, manifest.read_bytes(), re.DOTALL):
+            if order in orders:
+                manifest.with_name(f"{int.from_bytes(number[1:] or number, 'big'):08}.run").write_text("damaged")
+                damaged.add(order)
+    assert damaged == orders
 
 
 def case(cluster):
@@ -43,11 +56,18 @@ def case(cluster):
     cluster.kill(1, 2, 3, 4)
     for lost in 1, 2, 3:
         shutil.rmtree(cluster.folder(lost))
-    cluster.hexad("recover", "--dir", cluster.dir, "--zone", "d", "--give-up-absent", "--roll-back", check=True)
-    start_without_waiting()
-    patterns = f"?s ?p {NUMBER}", f"?s :donor {NUMBER}", f"?s ?p ?o FILTER(STR(?o) = '{NUMBER}')"
-    counts = [len(answer(cluster, f"SELECT ?s {{ {pattern} }}", node=4)) for pattern in patterns]
-    expect(counts == [3000] * 3, f"two look-ups and a scan find {counts} of 3000 triples")
+    survivor = cluster.folder(4).rename(cluster.scratch / "survivor")
+    for orders in set(), {b"Spo"}, {b"Ops", b"Osp"}:
+        damage(shutil.copytree(survivor, cluster.folder(4)), orders)
+        recovery = cluster.hexad("recover", "--dir", cluster.dir, "--zone", "d", "--give-up-absent", "--roll-back")
+        expect(recovery.returncode == 0, f"with damage to {orders}, the recovery fails: {recovery.stderr}")
+        start_without_waiting()
+        patterns = f"?s ?p {NUMBER}", f"?s :donor {NUMBER}", f"?s ?p ?o FILTER(STR(?o) = '{NUMBER}')"
+        counts = [len(answer(cluster, f"SELECT ?s {{ {pattern} }}", node=4)) for pattern in patterns]
+        expect(counts == [3000] * 3, f"with damage to {orders}, two look-ups and a scan find {counts} of 3000 triples")
+        cluster.kill(1, 2, 3, 4)
+        for node in 1, 2, 3, 4:
+            shutil.rmtree(cluster.folder(node))
 
 
 main(case)

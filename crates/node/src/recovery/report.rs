@@ -93,7 +93,7 @@ pub(super) struct StoreReport {
     /// Whether its repair cannot tell which entries of hubs were its own. It is then of use only to a plan that
     /// [spreads the hubs](super::holders::Target::spreads_hubs) in every store.
     pub misplaces_hubs: bool,
-    /// As [`ShardStore::foreign_inline_objects`]. `None` if the store is damaged.
+    /// As [`ShardStore::foreign_inline_objects`]. `None` if the store has lost its whole object side.
     #[serde(default)]
     pub inline_hubs: Option<Vec<Id>>,
 }
@@ -228,7 +228,7 @@ fn inspect_store(
         highest_ids,
         repairable_damage,
         misplaces_hubs,
-        inline_hubs: None,
+        inline_hubs: mending.store.foreign_inline_objects()?,
     })
 }
 
