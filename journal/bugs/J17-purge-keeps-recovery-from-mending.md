@@ -1,6 +1,6 @@
 # A purge kept a recovery from rebuilding the dictionary
 
-Status: fixed, except on a full disk
+Status: fixed
 
 Found by: reading; the tester of the journal reproduced it.
 
@@ -11,8 +11,21 @@ Found by: reading; the tester of the journal reproduced it.
 **Fix.** The ids of the logged erasures that the store has applied are left out, whether the log or a lagging replica offers them.
 
 **The replica without a lender** had been away, and erased with its zone's base behind. No commit was then left at which all of the zone's shards could be read, and in a simulation the recovery went back to an empty store.
-It now copies itself, by hard links, and erases in the copy. The old folder stays until the base has passed, as after a copy from a peer. If that copy fails for damage, it erases all the same, since it may be the last replica. At first it did so after a disk error too, and the independent test of this fix recovered an empty store after 3 s of a full disk. 4ec476b7 tried again after a disk error, and is undone: on real processes the store was opened anew at its durable commit, the purge trimmed the log, and the last replica never caught up. The simulated test missed that. Left to try: keep the open store and its pin.
-Both tests with a full disk are expected to fail. That of 30 s has a second cause: the leader raises the zone's base meanwhile, although node 1 is dead behind it. Why was not traced.
-That costs one reading of the shard.
+Three fixes were tried.
 
-**Test.** `a_lost_run_of_the_dictionary_is_rebuilt_without_the_terms_that_a_purge_has_erased` and `a_replica_that_missed_a_purge_and_finds_no_lender_leaves_its_zone_able_to_recover`.
+| way | outcome |
+| --- | --- |
+| Copy itself, and erase in the copy, or in place if that fails | The independent test recovered an empty store after 3 s of a full disk. |
+| Try that copy again after a disk error (4ec476b7) | Undone. The purge trimmed the log meanwhile, and the last replica never caught up. |
+| **Erase in memory at once, and link the synced files aside before the next manifest** | Kept. The replica waits for nothing, and a disk that cannot take the links cannot take the erasure either. |
+
+The links are made in the store's `before_sync`. That at first ran only for further commits, but an erasure replaces the dictionary's pieces before those, so it now runs for a purge's steps too.
+The replica also pins the log from its refusal on. Without the pin it did not catch up in 3 of 6 runs on real processes, and before this fix in 1 of 7.
+
+**A disk that is full for 30 s** had a second cause. The node reported that it was short of room, so the leader gave the dead neighbour up and raised the base. It counted on the two other zones, whose replicas were dead but not yet given up.
+A full disk is no longer reported while all other zones' replicas of one of its shards are down.
+
+**Cost.** The copy has the later generation. Until the base has passed, each restart opens it first, and then checks every file of the other folder.
+If the purge has trimmed the log before the node is back, the replica needs a peer, as before. That race keeps [the script for real processes](../variants/last-replica-on-a-full-disk.patch) out of the tests.
+
+**Test.** `a_lost_run_of_the_dictionary_is_rebuilt_without_the_terms_that_a_purge_has_erased` and the four `a_replica_that_missed_a_purge_and_finds_no_lender_…`.

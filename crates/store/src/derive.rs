@@ -8,14 +8,15 @@ use std::slice;
 use std::sync::Arc;
 
 use hexad_model::{Commit, Error, Id, Quad, Result, ShardId, Side, Timeline};
+use hexad_runtime::Disk;
 
-use crate::ShardStore;
 use crate::compaction::{DictionaryMerge, for_each_batch};
 use crate::entry::Entry;
 use crate::folder::NewFolder;
 use crate::manifest::Manifest;
-use crate::piece::Piece;
+use crate::piece::{Piece, piece_name};
 use crate::run::{DictionaryRun, IndexRun, Run, Runs};
+use crate::{MANIFEST_FILE, ShardStore};
 
 /// What a derived store gets of one version of a quad.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -27,6 +28,21 @@ pub enum Inherited {
 }
 
 impl ShardStore {
+    /// Links the manifest in `source`, and the files that it lists, into the new folder `dir`. It reads no run, so the
+    /// copy has the same damage, if there is any. This blocks.
+    pub fn link_synced_files(disk: &Disk, source: &str, dir: &str) -> Result<()> {
+        let manifest = Manifest::read_either_copy(disk, source)?;
+        let manifest = manifest.ok_or_else(|| Error::Corrupt(format!("{source} has no manifest")))?;
+        disk.create_dir(dir)?;
+        for name in manifest.runs.iter().map(|it| piece_name(it.number)).chain([MANIFEST_FILE.into()]) {
+            let [from, to] = [source, dir].map(|folder| format!("{folder}/{name}"));
+            if disk.exists(&from)? {
+                disk.hard_link(from, to)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Writes a durable store for `child` in `dir`, replacing anything there. It holds the quads visible at
     /// `at` that `keep` accepts and the terms that its buckets had then. Where the format allows, it retains the earlier
     /// snapshots too. This store goes on working.

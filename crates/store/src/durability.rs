@@ -370,7 +370,8 @@ impl ShardStore {
             purged: change.purge.as_ref().map_or_else(|| purged.clone(), |purge| purge.added_to(purged)),
         };
         on_disk.maybe_listed.extend(numbers);
-        if let Some(hook) = self.before_sync.as_ref().filter(|_| durable > on_disk.manifest.durable) {
+        let has_news = durable > on_disk.manifest.durable || change.purge.is_some();
+        if let Some(hook) = self.before_sync.as_ref().filter(|_| has_news) {
             hook(&manifest.lineage)?;
         }
         manifest.write(&self.disk, &self.dir)?;

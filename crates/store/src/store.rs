@@ -189,7 +189,7 @@ impl ShardStore {
         }
     }
 
-    /// Has `hook` called before any further commits become durable, with their lineage. If it fails, they do not.
+    /// Has `hook` called before any further commits, or steps of a purge, become durable. If it fails, they do not.
     pub fn before_sync(self, hook: impl Fn(&Lineage) -> Result<()> + Send + Sync + 'static) -> Self {
         Self { before_sync: Some(Box::new(hook)), ..self }
     }

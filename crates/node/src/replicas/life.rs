@@ -40,7 +40,7 @@ pub(super) async fn live(shared: Arc<Shared>, replica: Arc<Replica>, mut next: O
     let mut gap = RETRY_GAP_MIN;
     loop {
         if let Some(folder) = next.take() {
-            match shared.open(folder).await {
+            match shared.open(&replica, folder).await {
                 Ok(store) => stores.publish(&replica, folder, store),
                 Err(error) => {
                     shared.note_failed_write(&replica, &error);
@@ -52,6 +52,7 @@ pub(super) async fn live(shared: Arc<Shared>, replica: Arc<Replica>, mut next: O
             Some((store, folder)) => serve(&shared, &replica, folder, &store).await,
             None => 0,
         };
+        let refusal = purging::Refusal::take(&shared, &replica);
         match rebuild(&shared, &replica, at_least).await {
             Ok(fresh) => (next, gap) = (Some(fresh), RETRY_GAP_MIN),
             Err(error) => {
@@ -60,6 +61,9 @@ pub(super) async fn live(shared: Arc<Shared>, replica: Arc<Replica>, mut next: O
                 replica.note_missing(at_least);
                 if gap == RETRY_GAP_MIN {
                     tracing::warn!(%shard, %error, "cannot build a replica yet");
+                }
+                if let Some((refusal, folder)) = refusal.zip(stores.latest()) {
+                    refusal.erase_without_lender(&shared, &replica, folder);
                 }
                 // With no peer to copy from, the node's own folders and the log are all that is left.
                 next = stores.find_usable(&shared, &replica, at_least).await;
@@ -118,6 +122,9 @@ async fn remove_set_aside(
     // A folder that is made from now on may be this one's replacement.
     let first_new = shared.next_generation.load(Relaxed);
     let is_set_aside = move |it: Folder| it.shard == kept.shard && it != kept && it.generation < first_new;
+    while replica.owed_copies.of(kept).is_some() {
+        sleep(RETRY_GAP_MIN).await;
+    }
     // Unfinished ones count too: an earlier removal may have been cut short, or the clearing up after a build failed.
     while shared.env.retry_io(move |disk| folders::has_any(disk, is_set_aside)).await.unwrap_or(true) {
         let (point, _) = confirmed_layout(&shared.log).await;
@@ -145,10 +152,7 @@ async fn rebuild(shared: &Shared, replica: &Replica, at_least: Commit) -> Result
         Role::HalfOf(whole) => split::derive(shared, replica, whole, fresh).await,
         _ => match copy::copy(shared, replica, fresh, at_least).await {
             Ok(()) => Ok(()),
-            Err(error) => match purging::copy_own_store(shared, replica, fresh).await {
-                Some(copied) => copied,
-                None => parents::derive_again(shared, replica, fresh, at_least).await.unwrap_or(Err(error)),
-            },
+            Err(error) => parents::derive_again(shared, replica, fresh, at_least).await.unwrap_or(Err(error)),
         },
     };
     shared.finish(fresh, built).await.map(|()| fresh).inspect_err(|_| drop(replica.pin.lock().take()))
@@ -166,11 +170,15 @@ impl Shared {
         self.env.tasks.blocking(create).await
     }
 
-    async fn open(&self, folder: Folder) -> Result<Arc<ShardStore>> {
+    async fn open(&self, replica: &Replica, folder: Folder) -> Result<Arc<ShardStore>> {
         let (env, cache, log) = (self.env.clone(), self.cache.clone(), self.log.clone());
+        let owed_copies = replica.owed_copies.clone();
         let open = move |_: &_| {
-            let (store, log) = (folder.open(&env, &cache)?, log.clone());
-            Ok(Arc::new(store.before_sync(move |lineage| log.sync_layout(lineage.layout_version))))
+            let (disk, log, owed_copies) = (env.disk.clone(), log.clone(), owed_copies.clone());
+            Ok(Arc::new(folder.open(&env, &cache)?.before_sync(move |lineage| {
+                owed_copies.settle(&disk, folder)?;
+                log.sync_layout(lineage.layout_version)
+            })))
         };
         self.env.retry_io(open).await
     }

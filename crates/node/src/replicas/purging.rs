@@ -1,5 +1,6 @@
 //! The replicas' part in a [purge](crate::purge), apart from the erasures that come with their feeds.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -7,10 +8,12 @@ use std::time::Duration;
 
 use hexad_log::{ShardEvent, Tick};
 use hexad_model::{Commit, Error, Purge, Result, ShardId};
+use hexad_runtime::{Disk, Task};
 use hexad_store::{Lineage, MANIFEST_FILE, ShardStore, Snapshot};
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::folders::{FOLDER, Folder};
+use super::folders::{self, FOLDER, Folder};
 use super::{Replica, Replicas, Role, Shared};
 use crate::purge::Remains;
 
@@ -81,14 +84,50 @@ pub(super) fn may_erase(
     Ok(true)
 }
 
-/// Fills `fresh` with links to the replica's own files, if it has refused an erasure and no peer has lent a copy. It may be
-/// the last replica, so it goes on to erase even if this fails.
-pub(super) async fn copy_own_store(shared: &Shared, replica: &Replica, fresh: Folder) -> Option<Result<()>> {
-    let refused = replica.refused_erasure.swap(0, Relaxed);
-    let store = replica.store().filter(|store| store.applied() < refused)?;
-    replica.erases_through.store(shared.log.known_commit().max(refused), Relaxed);
-    let link = move || store.derive(&fresh.unfinished_path(), fresh.shard, store.applied(), |_, _| true);
-    Some(shared.env.tasks.blocking(link).await)
+/// An erasure that a replica has [refused](may_erase), while it looks for a lender.
+pub(super) struct Refusal {
+    commit: Commit,
+    /// The purge is about to trim the log, which may be all that the replica can go on from.
+    pin: Task<()>,
+}
+
+impl Refusal {
+    pub fn take(shared: &Shared, replica: &Replica) -> Option<Self> {
+        let (commit, applied) = (replica.refused_erasure.swap(0, Relaxed), replica.store()?.applied());
+        (applied < commit).then(|| Self { commit, pin: shared.log.pin(replica.shard, applied) })
+    }
+
+    /// Lets the replica go on in `folder`. It may be the last one, so it must not wait for its disk. Only its next flush does.
+    pub fn erase_without_lender(self, shared: &Shared, replica: &Replica, folder: Folder) {
+        replica.owed_copies.0.lock().entry(folder).or_insert_with(|| shared.new_folder(folder.shard));
+        replica.erases_through.store(shared.log.known_commit().max(self.commit), Relaxed);
+        *replica.pin.lock() = Some(self.pin);
+    }
+}
+
+/// The folders that must be copied for their zone before they take another commit, each with the name of its copy.
+///
+/// A copy has the later generation, so a restart tries it first. If the log cannot bring it up to date, the other is found again.
+#[derive(Clone, Default)]
+pub(super) struct OwedCopies(Arc<Mutex<BTreeMap<Folder, Folder>>>);
+
+impl OwedCopies {
+    pub fn of(&self, folder: Folder) -> Option<Folder> {
+        self.0.lock().get(&folder).copied()
+    }
+
+    /// Makes the copy, if one is owed. The folder's manifest must not change meanwhile. This blocks.
+    pub fn settle(&self, disk: &Disk, folder: Folder) -> Result<()> {
+        let Some(copy) = self.of(folder) else { return Ok(()) };
+        folders::remove_if(disk, |it| it == copy)?;
+        match ShardStore::link_synced_files(disk, &folder.path(), &copy.unfinished_path()) {
+            // Without a manifest it is of no use to a recovery.
+            Err(Error::Corrupt(_)) => {}
+            linked => linked.and_then(|()| copy.finish(disk))?,
+        }
+        self.0.lock().remove(&folder);
+        Ok(())
+    }
 }
 
 impl Replicas {

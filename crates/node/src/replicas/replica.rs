@@ -14,6 +14,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 use super::Shared;
+use super::purging::OwedCopies;
 use crate::{ReplicaState, ReplicaStatus};
 
 /// A replica that has been behind its feed for longer than this is no longer current.
@@ -71,8 +72,9 @@ pub(super) struct Replica {
     pub changed_at: AtomicU64,
     /// The last erasure that it has [refused](super::purging::may_erase).
     pub refused_erasure: AtomicU64,
-    /// It refuses none up to this commit, since it has set a folder aside for its zone, or could not.
+    /// It refuses none up to this commit, since its folder is copied for its zone first.
     pub erases_through: AtomicU64,
+    pub owed_copies: OwedCopies,
     /// The first commit that a reader has had to wait for since the replica last caught up, and since when.
     awaited: Mutex<Option<(Commit, Instant)>>,
     /// Keeps the log from being trimmed, from the start of a rebuild until the replica is current.
@@ -114,6 +116,7 @@ impl Replica {
             changed_at: AtomicU64::new(0),
             refused_erasure: AtomicU64::new(0),
             erases_through: AtomicU64::new(0),
+            owed_copies: OwedCopies::default(),
             awaited: Mutex::default(),
             pin: Mutex::default(),
             failing_since: Mutex::default(),

@@ -95,6 +95,17 @@ impl Shared {
         let is_disk_full = || self.env.disk.free_bytes().is_ok_and(|free| free < merge_bytes);
         self.found_no_room_at.lock().is_some_and(|at| at.elapsed() < NO_ROOM_MEMORY)
             || clears_bytes > self.env.memory.limit(Pool::Memtable) / CLEARS_SHARE
-            || (self.log.awaits_base() && is_disk_full())
+            || (self.log.awaits_base()
+                && is_disk_full()
+                && !stores.iter().any(|it| self.is_last_zone_of(it.shard())))
+    }
+
+    /// Whether the shard's replicas in other zones are all down. The leader counts on them until they are given up, but
+    /// their disks may be gone, and a full disk only stops writes that the shard could not keep twice anyway.
+    fn is_last_zone_of(&self, shard: ShardId) -> bool {
+        let placement = self.log.layout().placement.clone();
+        let serving = placement.shard(shard).into_iter().flat_map(|shard| shard.serving());
+        let others = Vec::from_iter(serving.filter(|&node| placement.zone_of(node) != Some(&self.zone)));
+        !others.is_empty() && others.into_iter().all(|node| self.peers.is_down(node))
     }
 }

@@ -146,24 +146,27 @@ fn a_replica_that_no_peer_can_replace_catches_up_from_the_log_that_its_zone_kept
 /// Node 1 stays where it was before the purge, and no store that has erased can go back so far.
 #[test]
 fn a_replica_that_missed_a_purge_and_finds_no_lender_leaves_its_zone_able_to_recover() {
-    miss_a_purge_and_find_no_lender(0);
+    miss_a_purge_and_find_no_lender(0, 0);
 }
 
-/// An open bug: its copy of itself fails, so it erases in its only folder.
 #[test]
-#[should_panic(expected = "left: {}")]
 fn a_replica_that_missed_a_purge_and_finds_no_lender_keeps_its_folder_on_a_full_disk() {
-    miss_a_purge_and_find_no_lender(2);
+    miss_a_purge_and_find_no_lender(2, 0);
 }
 
-/// An open bug: the zone's base rises meanwhile, so the replica erases in its only folder.
+/// That is long enough for the leader to give node 1 up, if it is asked for room.
 #[test]
-#[should_panic(expected = "left: {}")]
 fn a_replica_that_missed_a_purge_and_finds_no_lender_keeps_its_folder_on_a_disk_that_is_long_full() {
-    miss_a_purge_and_find_no_lender(30);
+    miss_a_purge_and_find_no_lender(30, 0);
 }
 
-fn miss_a_purge_and_find_no_lender(full_seconds: u64) {
+/// Each start opens the copy that was set aside, which the log no longer reaches.
+#[test]
+fn a_replica_that_missed_a_purge_and_finds_no_lender_keeps_both_its_folders_through_restarts() {
+    miss_a_purge_and_find_no_lender(2, 2);
+}
+
+fn miss_a_purge_and_find_no_lender(full_seconds: u64, restarts: usize) {
     for_each_seed(async |world| {
         let mut config = forgetful(TestConfig::with_three_voters(6));
         config.settings.log_retained_bytes = 64 << 20;
@@ -194,6 +197,15 @@ fn miss_a_purge_and_find_no_lender(full_seconds: u64) {
         let is_current = || node.status().replicas.iter().any(|it| it.state == ReplicaState::Current);
         cluster.wait_until("the last replica has caught up", is_current).await;
         sleep(Duration::from_secs(5)).await;
+        for _ in 0..restarts {
+            world.crash(4);
+            sleep(Duration::from_secs(30)).await;
+            let node = cluster.restart(4).await.unwrap();
+            let is_current = || node.status().replicas.iter().any(|it| it.state == ReplicaState::Current);
+            cluster.wait_until("the last replica is back", is_current).await;
+            assert_eq!(count_rows(&node, "?s ?p ?o").await, written(0..15).len());
+            sleep(Duration::from_secs(5)).await;
+        }
         recover(&cluster, &ZONE);
         assert_eq!(start_and_read(&cluster, &ZONE).await, written(0..10));
     });
