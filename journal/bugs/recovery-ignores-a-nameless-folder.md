@@ -10,4 +10,7 @@ Found by: a tester of recovery, by reading.
 
 **Fix.** It is read as if it were of the survivors' epoch. It can show a loss, but stands in for no voter and gives no data.
 
+**Errors of that reading were swallowed,** as a review noted. With a damaged `superseded.json` too, the write went without `--roll-back` again.
+A folder that cannot be read at all now needs that flag, unless every voter's sound log is at hand.
+
 **Test.** recover: `a_folder_that_has_lost_its_identity_is_examined_for_later_writes`.

@@ -1199,6 +1199,10 @@ fn a_folder_that_has_lost_its_identity_is_examined_for_later_writes() {
         assert!(refusal.contains("has the commits from") && refusal.contains("--roll-back"), "{refusal}");
     };
     assert_refused(&["--zone", "b", "--zone", "c", "--give-up-absent"]);
+    fs::write(folder.join("superseded.json"), "damaged").unwrap();
+    let refusal = refused(&cluster, &["--zone=b", "--zone=c", "--give-up-absent"], "--roll-back");
+    assert!(refusal.contains("node 1, which is set aside, cannot be read"), "{refusal}");
+    fs::remove_file(folder.join("superseded.json")).unwrap();
     // What is left is all that a member without a vote or a replica has.
     ["shards", "log/voter"].into_iter().for_each(|name| fs::remove_dir_all(folder.join(name)).unwrap());
     assert_refused(&["--give-up-absent"]);

@@ -16,11 +16,18 @@ use crate::cluster::Folder;
 /// It gives the revocations among what is dropped, which no flag gives up.
 pub fn check(args: &Args, folder: &Folder, listed: &[Member], plan: &Plan) -> Result<Withdrawn> {
     let (mut set_aside, mut unreadable, mut nameless) = (Vec::new(), Vec::new(), Vec::new());
+    let mut unexamined = Vec::new();
     for member in listed.iter().filter(|it| args.config.is_none() && !plan.survivors().contains(&it.id)) {
         let path = folder.data_dir(member.id);
         let read = read_left_out(&path, plan);
         if !matches!(read, Ok(Some(_))) && path.is_dir() {
-            nameless.extend(Disk::new(&path).and_then(|disk| SetAside::read_nameless(&disk, member, plan)));
+            match Disk::new(&path).and_then(|disk| SetAside::read_nameless(&disk, member, plan)) {
+                Ok(read) => nameless.push(read),
+                Err(error) => {
+                    unexamined.push((member.id, format!("cannot be read: {error}")));
+                    continue;
+                }
+            }
         }
         match read {
             Ok(read) => set_aside.extend(read),
@@ -43,6 +50,8 @@ pub fn check(args: &Args, folder: &Folder, listed: &[Member], plan: &Plan) -> Re
     let unknown = (without_log.map(|it| (it.node(), "no longer shows how far its log went".to_owned())))
         .chain(unreadable)
         .filter(|(node, _)| majority.iter().any(|voter| voter.id == *node))
+        // Without every voter's log, a folder of which nothing is known may be the only one that has a write.
+        .chain(unexamined.into_iter().filter(|_| !absent.is_empty()))
         .map(|(node, reason)| format!("the folder of node {node}, which is set aside, {reason}"));
     let later = (plan.newest_seen > plan.commit)
         .then(|| format!("some know of commit {}", plan.number_of(plan.newest_seen)));
