@@ -16,3 +16,5 @@ Old nodes that tell a voter directly do not wait for a stalled disk for ever.
 **Cost.** That reply waits for a sync.
 
 **Test.** replicas: `a_recovered_voter_that_dies_before_it_has_noted_later_writes_is_told_again`.
+
+**An earlier race.** A stopping node once logged "cannot rename contested.json.tmp". That was seen before this fix, since which every write of the note holds one lock until it has ended, even if its caller is cancelled.

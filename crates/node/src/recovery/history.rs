@@ -12,7 +12,7 @@
 use std::collections::BTreeMap;
 
 use hexad_log::recovery::{Entries, LogReport};
-use hexad_model::{Commit, Error, NodeId, RaftTerms, Result};
+use hexad_model::{Commit, Error, History, NodeId, RaftTerms, Result};
 
 use super::Report;
 use crate::membership::shown_commit::Shown;
@@ -93,7 +93,21 @@ pub(super) fn usable_part(
     let noted = logs().map(|log| confirmed_by(log, entries)).chain(own.map(|own| own.confirmed)).chain(shown);
     let confirmed = confirmed.max(noted.fold(0, Commit::max).min(last));
     let doubted = own.map_or_else(|| logs().map(unproven_commit).fold(0, Commit::max), |own| own.doubted);
+    let overruled = logs().filter_map(|log| first_overruled(entries, &log.saved_history));
+    let last = overruled.map(|commit| commit - 1).fold(last, Commit::min);
     Usable { confirmed, last: confirmed.max(doubted.min(last)) }
+}
+
+/// The first of `entries` under whose number `history` has a commit of a later term.
+fn first_overruled(entries: &Entries, history: &History) -> Option<Commit> {
+    let is_overruled = |&commit: &Commit| {
+        history
+            .terms()
+            .term_at(commit)
+            .zip(entries.terms.term_at(commit))
+            .is_some_and(|(made, own)| made > own)
+    };
+    (entries.committed + 1..=history.through().min(entries.last)).find(is_overruled)
 }
 
 /// The commits up to `committed` of the log that the leader of `term` had up to `end`, as far as `entries` are part of it.

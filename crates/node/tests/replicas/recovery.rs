@@ -91,6 +91,21 @@ fn a_neighbour_that_has_lost_every_file_but_its_stores_still_keeps_writes_whole(
     });
 }
 
+/// The deposed leader has lost its note, so its entries are told apart by the neighbour's saved layout alone.
+#[test]
+fn a_neighbour_that_has_only_saved_a_layout_of_the_next_term_keeps_refused_writes_out() {
+    for_each_seed(async |world| {
+        let zone = deposed_leaders_zone(world, Twist::None).await;
+        crate::notes::lose_copy_of_note(world, zone.survivors[0]);
+        let [voter, neighbour] = zone.survivors.map(|node| world.start(node).disk);
+        voter.remove("log/voter/synced").unwrap();
+        neighbour.remove_dir("shards").unwrap();
+        neighbour.remove("last-commit").unwrap();
+        zone.apply(&zone.plan().unwrap()).unwrap();
+        assert_eq!(zone.start_and_read().await, BTreeSet::from_iter(triples("kept")));
+    });
+}
+
 #[test]
 fn with_any_one_file_damaged_a_recovery_gives_whole_writes_or_refuses_and_looking_changes_nothing() {
     for_each_seed(async |world| {
