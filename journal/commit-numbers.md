@@ -42,7 +42,7 @@ A leader's first entry has the number, and it confirms no snapshot before that e
 It skips up to a 65,536th of the numbers that are left below 2^53, which is 1.1 to 1.4 × 10^11 at first. So a lost history's number names one of K kept snapshots with a chance of K in 10^11: one in 300,000 with an hour at 100 commits a second.
 The odds get worse by a factor of e for each 131,000 elections. Numbers stay exact in a double for a million elections, and keep to 15 digits for 1,600 to 14,000.
 
-The first leader after a recovery counts from its own clock instead, unless that is behind. A draw there failed `a_recovery_gives_no_number_to_a_second_snapshot`, which wants a second recovery above the first.
+The first leader after a recovery draws from its own clock on, unless that is behind. It once took the clock alone, [which kept two recoveries in order but not apart](bugs/J23-copies-share-numbers.md).
 
 It costs one more commit in each election, a small change of the layout that each node fetches before it answers, and about 30 bytes of the layout for each election, for good. None of that was timed.
 
@@ -50,7 +50,7 @@ It costs one more commit in each election, a small change of the layout that eac
 
 - Numbers that two clusters gave out in format 14, or two histories in format 15, cannot be taken back. They are accepted for `history` after the upgrade, or while they have a tag.
 - A history may count below another that it knows nothing of, as may the second of two restores of one backup. The clock alone kept those in order, but not apart. A restored or recovered cluster answers such a number with a 410.
-- Two recoveries meet if the earlier one's first leader makes a million commits for each second between their starts.
+- In format 15, two recoveries meet if the earlier one makes a million commits for each second between their starts.
 - A tag's name is the user's own, and may be in two clusters.
 - Machines that are cloned with their memory go on in the same term, and so with the same numbers.
 

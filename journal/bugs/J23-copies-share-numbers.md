@@ -1,6 +1,6 @@
 # A copy of a cluster shared its numbers
 
-Status: fixed, but for two recoveries at the same time of their clocks
+Status: fixed from format 16 on
 
 Found by: the developers, and shown by a tester of the known limits.
 
@@ -8,7 +8,7 @@ Found by: the developers, and shown by a tester of the known limits.
 
 **Cause.** A copy drew nothing, and the others counted from the clock.
 
-**Fix.** From format 16 on, [each leader draws its numbers](../commit-numbers.md#each-leader-has-numbers-of-its-own). So does a restore. Two recoveries are still kept apart only by the clock, until their second leaders. Numbers from earlier formats cannot be taken back.
+**Fix.** From format 16 on, [each leader draws its numbers](../commit-numbers.md#each-leader-has-numbers-of-its-own). So does a restore. Numbers from earlier formats cannot be taken back.
 
 **Cost.** One commit in each election.
 
@@ -17,5 +17,8 @@ Found by: the developers, and shown by a tester of the known limits.
 **A second recovery counted lower.** The first one's second leader had drawn numbers up to a day and a half ahead of the clock. A report now also goes by the layouts in `undone-recovery`
 (recover: `a_recovery_counts_on_from_the_numbers_of_one_that_was_undone`).
 
-**What is left.** Two recoveries that know nothing of each other can be put in order only by the clock, and a double leaves about a million numbers for each second. So they cannot also be drawn from a wide range.
-A draw [failed the test of that order](../commit-numbers.md#each-leader-has-numbers-of-its-own). `two_recoveries_whose_clocks_show_the_same_time_have_numbers_of_their_own` is expected to fail.
+**Two recoveries whose clocks agreed** still shared numbers, since a recovery's first leader counted from the clock. A draw there had failed `a_recovery_gives_no_number_to_a_second_snapshot`, which puts a node's old folder back and wants the second recovery above the first.
+The first leader now draws like any other, so a number of the one names one of the other's K snapshots with a chance of K in 10^11. For the order, `hexad recover` notes its first number in the cluster's folder, and the next one counts beyond that. That test is unchanged.
+Model: `two_recoveries_whose_clocks_show_the_same_time_have_numbers_of_their_own`.
+
+**What that costs.** If the whole cluster's folder is put back, or `--config` is used, the second of two recoveries within a day and a half may count lower. It answers the other's numbers with a 410. Before, that took a second leader in the first.

@@ -128,6 +128,10 @@ pub fn run(args: Args) -> Result<()> {
     for left_out in lost.iter().flat_map(Disk::new) {
         survivors.iter_mut().for_each(|it| it.report.count_beyond_undone_in(&left_out.read_only()));
     }
+    let cluster_disk = args.config.is_none().then(|| Disk::new(&args.dir)).transpose()?;
+    if let Some(disk) = &cluster_disk {
+        survivors.iter_mut().for_each(|it| it.report.count_beyond_last_recovery(&disk.read_only()));
+    }
     // Otherwise --zone would recover from another zone's data, and set the zone's own aside as if it were lost.
     if args.config.is_none() {
         survivors.iter().try_for_each(|survivor| check_owner(survivor, &folder))?;
@@ -186,6 +190,9 @@ pub fn run(args: Args) -> Result<()> {
         );
     }
     lost.iter().try_for_each(|path| set_aside(path, &format!("before-epoch-{}", plan.epoch.number)))?;
+    if let Some(Err(error)) = cluster_disk.map(|disk| plan.note_numbers_in(&disk)) {
+        eprintln!("warning: {error}. A later recovery from old copies may give lower commit numbers.");
+    }
     if !plan.replays_log() {
         eprintln!(
             "warning: no commit log could be used, so any writes that the shards had yet to sync are lost."

@@ -161,9 +161,9 @@ impl Timeline {
     /// A number for the first commit of a new leader.
     pub fn draw_number(&self, commit: Commit, now_unix_us: u64, random: RandomId) -> CommitNumber {
         let (next, now) = (self.number_of(commit), CommitNumber(now_unix_us));
-        // Only the clock puts a recovery's numbers above those of an earlier one that it knows nothing of.
+        // The clock passes the numbers of much earlier recoveries that this one knows nothing of. It may not tell apart recent ones.
         let follows_recovery = self.jumps.last().is_some_and(|jump| !jump.is_drawn && jump.commit > 1);
-        if follows_recovery && now > next { now } else { draw_after(next, random) }
+        draw_after(if follows_recovery { next.max(now) } else { next }, random)
     }
 
     /// Has the commits from this one on count from a [drawn](Self::draw_number) number.
@@ -200,7 +200,12 @@ impl Timeline {
     /// A number that this history has hardly reached, if it is known up to `commit`. It is no less than the time, and moves with
     /// that even while it is ahead, since nothing else tells apart two recoveries of the same folders.
     pub fn number_far_beyond(&self, commit: Commit, now_unix_us: u64) -> CommitNumber {
-        let lead = far_beyond(self.number_of(commit)).0.saturating_sub(now_unix_us);
+        Self::pass_number(self.number_of(commit), now_unix_us)
+    }
+
+    /// As [`Self::number_far_beyond`], for a history of which only this number is known.
+    pub fn pass_number(number: CommitNumber, now_unix_us: u64) -> CommitNumber {
+        let lead = far_beyond(number).0.saturating_sub(now_unix_us);
         CommitNumber(now_unix_us + lead.next_multiple_of(CLOCK_LEAD_STEP))
     }
 
@@ -441,16 +446,14 @@ mod tests {
         assert_eq!(second - first, 1_000_000);
     }
 
-    /// A known issue. The clock is all that puts such recoveries in order.
     #[test]
-    #[should_panic(expected = "they share numbers")]
     fn two_recoveries_whose_clocks_show_the_same_time_have_numbers_of_their_own() {
         let [first, second] = [1, 2].map(|random| {
             let mut timeline = Timeline::founding(Format::V16, RandomId(0));
             timeline.recover(10, 10, 1 << 51, 0, |_| true);
             timeline.draw_number(12, (1 << 51) + 1_000_000, RandomId(random << 30))
         });
-        assert_ne!(first, second, "they share numbers");
+        assert_eq!(second.0 - first.0, 1 << 30, "they share numbers");
     }
 
     #[test]

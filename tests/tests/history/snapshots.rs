@@ -75,7 +75,7 @@ fn a_recovery_gives_no_number_to_a_second_snapshot() {
     copy(folder, old.path());
     cluster.up();
 
-    // Each recovery starts from the same old folder, and so knows nothing of those before it.
+    // Each recovery starts from the same old folder, which knows nothing of those before it.
     let mut dropped = vec![replace(&cluster, "b")];
     for value in ["c", "d"] {
         cluster.down();

@@ -18,6 +18,7 @@ mod apply;
 mod catch_up;
 mod history;
 mod holders;
+mod last_recovery;
 mod mending;
 mod noted_commits;
 mod orders;
