@@ -239,6 +239,33 @@ fn a_purge_leaves_the_commits_of_others_on_the_list_of_a_token_that_names_their_
 }
 
 #[test]
+fn purges_erase_a_name_and_leave_its_commits_on_the_lists_of_only_the_tokens_with_its_prefix() {
+    let mut cluster = start();
+    let tokens = [("ann", "urn:lab:*"), ("bob", "urn:lab:q*"), ("cat", "urn:lab:x*")]
+        .map(|(name, prefix)| token(&cluster, name, &["--read-graph", "urn:a*", "--read-graph", prefix]));
+    let hidden = || (0..1100).map(|n| format!("urn:hidden{n}"));
+    let one = insert(&cluster, ["urn:lab:quenneville".into()]);
+    let many = insert(&cluster, hidden().chain(["urn:lab:last".into()]));
+    insert(&cluster, hidden());
+    let dropped = update(&cluster, "DROP GRAPH <urn:lab:quenneville>");
+    let deleted = update(&cluster, "DELETE WHERE { GRAPH ?g { ?s ?p ?o } }");
+    for _ in 0..2 {
+        run(&cluster, &["purge"]).unwrap();
+    }
+    cluster.down();
+    let files = hexad_tests::contents(cluster.data_dir(1));
+    cluster.up();
+    assert!(!files.values().flat_map(|bytes| bytes.windows(11)).any(|it| it == b"quenneville"));
+    assert_eq!(log(&cluster, &[])[1], json!([dropped, [], true]));
+
+    let expected = [vec![deleted, dropped, many, one], vec![dropped, one], vec![]];
+    for (token, commits) in tokens.into_iter().zip(expected) {
+        cluster.token = token;
+        assert_eq!(log(&cluster, &[]), Value::from_iter(commits.iter().map(|it| json!([it, [], false]))));
+    }
+}
+
+#[test]
 fn the_graphs_of_a_commit_are_stored_long_before_its_snapshot_goes() {
     let cluster = Cluster::builder().nodes(1).set("history", "1000h").start();
     let many = insert(&cluster, (0..1100).map(|n| format!("urn:g{n}")));

@@ -46,13 +46,16 @@ pub struct ListedCommit {
     /// Whether one of those may be among the graphs that are asked for.
     may_hide_wanted: bool,
     has_erased_graphs: bool,
+    has_readable_erased_graphs: bool,
 }
 
 enum GraphName {
     Short(Term),
     Long,
-    /// Nobody can tell any more which graph it was, or who may read it.
-    Erased,
+    /// Nobody can tell any more which graph it was.
+    Erased {
+        is_known_readable: bool,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -122,6 +125,7 @@ impl Node {
                     has_more_graphs: note.has_more_graphs && filter.readable.is_all(),
                     may_hide_wanted: note.has_more_graphs && filter.readable.is_all(),
                     has_erased_graphs: false,
+                    has_readable_erased_graphs: false,
                 };
                 listed.add(&note.graphs, &names, &filter.readable);
                 if note.has_more_graphs && !filter.readable.is_all() {
@@ -237,7 +241,9 @@ impl Node {
             .iter()
             .filter_map(|target| if let GraphTarget::One(id) = target { Some(*id) } else { None });
         let (ids, erased) = self.partition_by_erasure(ids.collect(), at_least).await?;
-        let mut names = FxHashMap::from_iter(erased.into_iter().map(|id| (id, GraphName::Erased)));
+        let marked = self.readable_among_erased(&erased, readable, at_least).await?;
+        let name = |id| (id, GraphName::Erased { is_known_readable: marked.contains(&id) });
+        let mut names = FxHashMap::from_iter(erased.into_iter().map(name));
         let keep = |id, name: TermRef<'_>| {
             if readable.allows_term(name) {
                 let name = match name.encoded().len() <= NAME_BYTES_MAX {
@@ -262,9 +268,10 @@ impl ListedCommit {
                 GraphTarget::One(id) => match names.get(id) {
                     Some(GraphName::Short(name)) => graphs.push(WrittenGraph::Named(name.clone())),
                     Some(GraphName::Long) => (self.has_more_graphs, self.may_hide_wanted) = (true, true),
-                    Some(GraphName::Erased) => {
+                    Some(GraphName::Erased { is_known_readable }) => {
                         self.has_more_graphs |= readable.is_all();
                         self.has_erased_graphs = true;
+                        self.has_readable_erased_graphs |= is_known_readable;
                     }
                     None => {}
                 },
@@ -280,7 +287,10 @@ impl ListedCommit {
 
     fn passes(&self, filter: &LogFilter) -> bool {
         let is_own_erased = self.has_erased_graphs && filter.reader.as_ref() == Some(&self.author);
-        let is_seen = filter.readable.is_all() || is_own_erased || !self.graphs.is_empty();
+        let is_seen = filter.readable.is_all()
+            || is_own_erased
+            || self.has_readable_erased_graphs
+            || !self.graphs.is_empty();
         let is_wanted = filter.graphs.is_all() || self.graphs.iter().any(|it| it.is_among(&filter.graphs));
         self.may_hide_wanted || is_seen && is_wanted
     }

@@ -6,6 +6,7 @@
 
 mod authors;
 mod changes;
+mod erased_graphs;
 mod list;
 mod many_graphs;
 mod revert;

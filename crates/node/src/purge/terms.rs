@@ -49,6 +49,7 @@ struct Search<'a> {
     /// No quad up to this commit uses any of them. It is zero until the store has been scanned for them.
     unused_through: Commit,
     memory: Option<Reservation>,
+    has_marked_graphs: bool,
     has_reached_hubs: bool,
 }
 
@@ -63,6 +64,7 @@ impl<'a> Search<'a> {
             batch_words,
             unused_through: 0,
             memory: None,
+            has_marked_graphs: false,
             has_reached_hubs: false,
         }
     }
@@ -71,7 +73,7 @@ impl<'a> Search<'a> {
     async fn step(&mut self) -> Result<bool> {
         let Purge { through, began_at, .. } = self.purge;
         if self.batch.is_empty() {
-            (self.unused_through, self.memory) = (0, None);
+            (self.unused_through, self.memory, self.has_marked_graphs) = (0, None, false);
         }
         // What a scan has shown does not hold for terms that are added after it.
         if self.unused_through == 0
@@ -113,6 +115,10 @@ impl<'a> Search<'a> {
         read_all(node, unused_through, through, wanted, |used| self.batch.remove_all(used)).await?;
         if std::mem::replace(&mut self.unused_through, unused_through) == 0 {
             node.purging.scans.fetch_add(1, Relaxed);
+        }
+        if !self.has_marked_graphs {
+            node.mark_graphs_to_erase(&self.batch, through).await?;
+            self.has_marked_graphs = true;
         }
 
         let ids = Vec::from_iter(self.batch.iter().take(self.batch_words));
