@@ -93,6 +93,9 @@ impl Client {
                 if may_be_rebound && server.scheme == "http" && !allowed.has_all() {
                     return Err(hosts::refusal());
                 }
+                if allowed.may_lack_sender(headers) {
+                    return Err(origins::refusal_of_unknown_page(headers));
+                }
             }
             let is_foreign_page = is_foreign || (may_be_rebound && headers.contains_key(header::ORIGIN));
             Ok(Self {

@@ -13,6 +13,7 @@ use crate::Problem;
 use crate::parameters::header_text;
 
 const ANY: &str = "*";
+const FETCH_SITE: &str = "sec-fetch-site";
 
 /// They keep a page from embedding an answer or holding on to its window, and an answer from running as a page.
 const ISOLATION: [(HeaderName, HeaderValue); 4] = [
@@ -62,6 +63,43 @@ impl Origins {
         let origin = header_text(headers, header::ORIGIN);
         self.has_all() || self.0.iter().any(|listed| Some(listed.as_str()) == origin)
     }
+
+    /// Whether a browser has made the request, and nothing shows that the page was ours or a listed one. Old browsers send
+    /// no `Sec-Fetch-Site`, and none does over plain HTTP beyond loopback. A page can withhold its `Referer`, but not forge it.
+    pub fn may_lack_sender(&self, headers: &HeaderMap) -> bool {
+        let is_known = |page: String| is_ours(&page, headers) || self.0.contains(&page);
+        is_browser(headers)
+            && !headers.contains_key(FETCH_SITE)
+            && !headers.contains_key(header::ORIGIN)
+            && !self.has_all()
+            && !header_text(headers, header::REFERER)
+                .and_then(|page| Url::parse(page).ok())
+                .is_some_and(|page| is_known(page.origin().ascii_serialization()))
+    }
+}
+
+/// Some programs take a browser's name too, but they ask for no language and no image.
+fn is_browser(headers: &HeaderMap) -> bool {
+    header_text(headers, header::USER_AGENT).is_some_and(|name| name.starts_with("Mozilla/"))
+        && (headers.contains_key(header::ACCEPT_LANGUAGE)
+            || header_text(headers, header::ACCEPT).is_some_and(|types| types.starts_with("image/")))
+}
+
+fn is_ours(origin: &str, headers: &HeaderMap) -> bool {
+    origin
+        .split_once("://")
+        .is_some_and(|(_, authority)| Some(authority) == header_text(headers, header::HOST))
+}
+
+/// The answer where the list [may lack the sender](Origins::may_lack_sender). The address bar sends the same as a window
+/// that a page opens, so its user gets a link to the same URL, which that page cannot click.
+pub fn refusal_of_unknown_page(headers: &HeaderMap) -> Problem {
+    const LINK: &str = "<!DOCTYPE html><title>hexad</title><p>This browser does not say whether you or a web page opened \
+                        this address. If it was you, <a href=\"\" referrerpolicy=\"same-origin\">go on</a>.</p>\n";
+    let is_window = header_text(headers, header::ACCEPT).is_some_and(|types| types.contains("text/html"));
+    let detail =
+        "a browser without a token must show which page is asking; send this node's address as the Referer";
+    Problem::new(StatusCode::FORBIDDEN, detail).shown_as(is_window.then_some(LINK))
 }
 
 /// The answer to a page that has no token and is not on the list.
@@ -83,12 +121,11 @@ pub fn refusal(headers: &HeaderMap) -> Problem {
 /// Whether a web page from another origin made the request, or led to it.
 pub fn is_foreign(headers: &HeaderMap) -> bool {
     // What a page embeds or links to is fetched without an `Origin`.
-    if matches!(header_text(headers, "sec-fetch-site"), Some("cross-site" | "same-site")) {
+    if matches!(header_text(headers, FETCH_SITE), Some("cross-site" | "same-site")) {
         return true;
     }
     let Some(origin) = headers.get(header::ORIGIN) else { return false };
-    let authority = origin.to_str().ok().and_then(|origin| Some(origin.split_once("://")?.1));
-    authority.is_none() || authority != header_text(headers, header::HOST)
+    !origin.to_str().is_ok_and(|origin| is_ours(origin, headers))
 }
 
 /// Whether the answer will open in a window of its own.

@@ -18,6 +18,8 @@ pub struct Problem {
     position: Option<(u64, u64)>,
     /// An object with further members of the body.
     members: Option<Box<Value>>,
+    /// HTML that is sent in place of the details.
+    page: Option<&'static str>,
 }
 
 impl Problem {
@@ -33,11 +35,15 @@ impl Problem {
     pub fn new(status: StatusCode, detail: impl Into<String>) -> Self {
         let mut detail = detail.into();
         detail.truncate(detail.floor_char_boundary(DETAIL_BYTES_MAX));
-        Self { status, detail, position: None, members: None }
+        Self { status, detail, position: None, members: None, page: None }
     }
 
     pub fn with_members(self, members: Option<Value>) -> Self {
         Self { members: members.map(Box::new), ..self }
+    }
+
+    pub(crate) fn shown_as(self, page: Option<&'static str>) -> Self {
+        Self { page, ..self }
     }
 
     pub fn bad_request(detail: impl Into<String>) -> Self {
@@ -112,8 +118,11 @@ impl IntoResponse for Problem {
         if self.status == StatusCode::INTERNAL_SERVER_ERROR {
             tracing::error!(detail = self.detail, "a request met a bug");
         }
-        let content_type = [(header::CONTENT_TYPE, "application/problem+json")];
-        let mut response = (self.status, content_type, self.to_json()).into_response();
+        let (content_type, body) = match self.page {
+            Some(page) => ("text/html; charset=utf-8", page.to_owned()),
+            None => ("application/problem+json", self.to_json()),
+        };
+        let mut response = (self.status, [(header::CONTENT_TYPE, content_type)], body).into_response();
         if self.status.is_client_error() || self.status == StatusCode::SERVICE_UNAVAILABLE {
             response.headers_mut().insert(REFUSED_HEADER, HeaderValue::from_static("nothing-changed"));
         }

@@ -39,7 +39,7 @@ export async function ask(path, { headers, ...options } = {}) {
   headers = { ...headers, ...(token && { Authorization: `Bearer ${token}` }) };
   // Without "omit", a 401 would make the browser ask for a password itself.
   // A redirect could turn a POST into a GET, whose answer is to another question.
-  const response = await fetch(path, { ...options, headers, credentials: "omit", redirect: "error" });
+  const response = await fetch(path, { ...options, headers, credentials: "omit", redirect: "error", referrerPolicy: "same-origin" });
   if (response.ok) return response;
   const problem = await response.json().catch(() => ({ detail: response.statusText }));
   throw Object.assign(new Error(problem.detail), problem, { isRefused: response.headers.has("Hexad-Refused") });

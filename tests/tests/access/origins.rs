@@ -48,6 +48,30 @@ fn by_default_no_page_reads_a_cluster_without_tokens() {
 }
 
 #[test]
+fn a_browser_without_sec_fetch_site_must_name_a_known_page() {
+    let cluster = Cluster::builder().nodes(1).set("http.allowed_origins", "['http://app.example']").start();
+    let agent = ("User-Agent", "Mozilla/5.0");
+    let browse = |header| get(&cluster, ASK, &[agent, ("Accept-Language", "en"), header]);
+    let (own, lookalike) = (format!("{}/", cluster.url(1)), format!("{}@stranger.example/", cluster.url(1)));
+    for header in [("Accept", "*/*"), ("Referer", STRANGER), ("Referer", &lookalike), ("Referer", "")] {
+        assert_eq!(browse(header).status, 403, "{header:?}");
+    }
+    let window = browse(("Accept", "text/html,*/*"));
+    assert!(window.status == 403 && window.text().contains("<a href=\"\""), "{}", window.text());
+    for header in [
+        ("Referer", &*own),
+        ("Referer", "http://app.example/a"),
+        ("Sec-Fetch-Site", "none"),
+        ("Origin", cluster.url(1)),
+    ] {
+        browse(header).ok();
+    }
+    get(&cluster, ASK, &[agent]).ok();
+    get(&cluster, ASK, &[("Accept-Language", "en"), ("Referer", STRANGER)]).ok();
+    get(&cluster, "/", &[agent, ("Accept-Language", "en"), ("Accept", "text/html")]).ok();
+}
+
+#[test]
 fn the_refusals_advice_lets_in_that_origin_and_no_other() {
     let cluster = Cluster::start(1);
     cluster.down();
