@@ -13,6 +13,9 @@ To count such a delete as a read, with a wildcard for the term, would have neede
 
 **What is left.** Where tokens are limited to graphs, the names of graphs are still stored, or [S20](S20-drops-in-the-log.md) would return. Rather than fail, a large update still numbers such terms: those beyond half a record of hashes or its memory, and all after nine stale look-ups, or [three conflicts](large-update-conflicts-with-itself.md). So does [that of a limited token](second-attempt-betrays-a-term.md). A tombstone holds its number or date.
 
+A name that a limited token may read has to be stored. Its `hexad log` must show the `DROP` alike whether or not a hidden triple uses that name, so it must show the name. And an erased name cannot be told from a new one, or it would not be erased.
+The leader could skip names that no stored token may read. A token that is made later could then tell them apart, so that trades this bug for S20, and was not built.
+
 **Test.** history: `requests_that_only_delete_or_read_erased_text_do_not_store_it_again` and `nor_do_large_updates_or_those_that_read_their_own_changes_store_erased_text`. `tests/known_bugs/R6-delete-stores-an-erased-graph.py` and `R6-limited-delete-stores-erased-text.py` are expected to fail.
 
 **Cost.** After a purge, a large update runs twice if it deletes an unknown term that it or another write then inserts. `hexad log` does not name an unknown graph that such a commit has left as it was. A limited token that is added later can tell from that that the name was not stored then.
