@@ -20,7 +20,7 @@ Three fixes were tried.
 | **Erase in memory at once, and link the synced files aside before the next manifest** | Kept. The replica waits for nothing, and a disk that cannot take the links cannot take the erasure either. |
 
 The links are made in the store's `before_sync`. That at first ran only for further commits, but an erasure replaces the dictionary's pieces before those, so it now runs for a purge's steps too.
-The replica also pins the log from its refusal on. Without the pin it did not catch up in 3 of 6 runs on real processes, and before this fix in 1 of 7.
+The replica also pins the log from its refusal on. Without the pin it did not catch up in 3 of 6 runs on real processes, and before this fix in 1 of 7. With it, it did in all 26.
 
 **A disk that is full for 30 s** had a second cause. The node reported that it was short of room, so the leader gave the dead neighbour up and raised the base. It counted on the two other zones, whose replicas were dead but not yet given up.
 A full disk is no longer reported while all other zones' replicas of one of its shards are down.

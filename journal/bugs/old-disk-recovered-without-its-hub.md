@@ -11,7 +11,7 @@
 **A regression,** found by the independent test of this fix. A damaged store gave no such list, so one bad file kept the old disk from being recovered. The list is now read from any sound ordering of the object side.
 The test damages `Spo`, and then `Ops` and `Osp`.
 
-**What is left.** By reading: a store that has lost all three of those, or has to replay the log, cannot be recovered at such a commit. Nothing at hand says which numbers were hubs.
+**What is left.** A store that has lost all three object orderings cannot be recovered at such a commit, and by reading, nor can one that has to replay the log. It would take building every shard's object side anew, which was not tried. `R7-old-disk-without-an-object-side.py` is expected to fail.
 
 **Test.** `tests/known_bugs/fixed/R7-old-disk-recovered-without-its-hub.py`.
 

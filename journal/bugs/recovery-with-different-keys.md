@@ -6,3 +6,11 @@
 - **Fix.** A folder that a recovery has written trusts its format. An old node stops if a later epoch refuses its key, as after `cluster upgrade` there.
 - **Tests.** old_folders: `a_recovered_node_hears_of_later_writes_from_nodes_with_another_key` and `serving_nodes_stop_for_a_recovered_one_that_refuses_their_key`.
 - **Cost, and what is left.** Once the recovered side is upgraded, it cannot hear nodes with another key, or any local user could stop it. So there the upgrade makes the recovery final, as a write does. The old nodes stop, and say that they may hold writes that it lacks. `upgraded-recovery-does-not-hear-old-nodes.py` is expected to fail.
+
+Three fixes for that were weighed, by reading. None was built.
+
+| way | why not |
+| --- | --- |
+| Hear a standing without the proof, until the first write | A stranger could then stop the cluster, against S15. Old nodes that run 0.2.0 can prove nothing, so for them there is no other way. |
+| Refuse the upgrade until the first write | A zone that awaits a second one takes no write, and would stay open to strangers meanwhile. |
+| Note each member's public key in format 15, and accept those for a standing only | It would be sound for old nodes that had run this version. It needs a second level of trust in the transport. |
