@@ -167,6 +167,32 @@ async fn a_late_handshake_fails_its_callers_but_is_not_made_again() {
 }
 
 #[tokio::test]
+async fn a_handshake_that_a_proxy_has_swallowed_does_not_keep_a_healed_peer_away() {
+    let [(one, _first), (two, _second)] = two_with_tls().await;
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    one.net.set_address(2, &proxy.local_addr().unwrap().to_string());
+    assert!(matches!(one.net.try_call(2, echo("cut")).await, Err(RpcError::NotSent(_))));
+
+    let (_swallowed, address) = (proxy.accept().await.unwrap(), two.net.address(2).unwrap());
+    let tasks = two.tasks.clone();
+    let _healed = two.tasks.spawn(async move {
+        while let Ok((mut dial, _)) = proxy.accept().await {
+            let mut onward = TcpStream::connect(&address).await.unwrap();
+            tasks
+                .spawn(async move { drop(tokio::io::copy_bidirectional(&mut dial, &mut onward).await) })
+                .detach();
+        }
+    });
+    // The swallowed one would outlast five more calls.
+    for _ in 0..4 {
+        if one.net.try_call(2, echo("healed")).await.is_ok() {
+            return;
+        }
+    }
+    panic!("it still waits for the first handshake");
+}
+
+#[tokio::test]
 async fn the_handshakes_of_a_whole_cluster_do_not_end_each_other() {
     use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
     // As a node does when it starts.

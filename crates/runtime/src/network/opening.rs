@@ -5,6 +5,8 @@
 //!
 //! Once the peer's machine has answered, only a lack of cores at one end makes the rest slow, and another handshake would
 //! add to that lack. So there is one for each connection. If it is late its callers are told, but it goes on for the next.
+//!
+//! A proxy answers dials even during a cut, though, and may never pass those on. So a few late handshakes get a spare beside them.
 
 use std::future::pending;
 use std::io;
@@ -18,7 +20,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::SetOnce;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::addresses::Source;
 use super::forks::Claim;
@@ -34,6 +36,8 @@ const DIAL_TIME_MAX: Duration = Duration::from_millis(4_500);
 /// Either end gives a handshake up after this long.
 pub(super) const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(30);
 const OPENING_TIME_LIFE: Duration = Duration::from_secs(20);
+/// All nodes may spend theirs on the same slow peer, so the limit is for the whole cluster.
+const SPARES_PER_DIAL_GAP: u32 = 16;
 
 pub(super) struct Opened {
     pub reader: FrameReader<Reader>,
@@ -58,6 +62,9 @@ impl OpeningTimes {
         recent[0].min(recent[1]).map_or(Duration::ZERO, |(time, _)| time)
     }
 }
+
+/// A node makes one at a time. After one that has not helped, this holds the time for the next.
+pub(super) type SpareHandshakes = tokio::sync::Mutex<Option<Instant>>;
 
 /// Opens one connection, in as many tries as that takes.
 pub(super) struct Opener<'a> {
@@ -123,10 +130,27 @@ impl<'a> Opener<'a> {
                 outcome = &mut handshake.outcome => if is_new || outcome.is_ok() {
                     return outcome;
                 },
+                opened = self.open_spare(connection, address.clone()), if !is_new => return Ok(opened),
                 timed_out = lateness => {
                     self.late.lock().insert(address, handshake);
                     return timed_out;
                 }
+            }
+        }
+    }
+
+    /// Completes once a fresh handshake is quick, which shows that the peer is not slow.
+    async fn open_spare(&self, connection: &Outbound, address: Option<String>) -> Opened {
+        sleep(DIAL_GAP).await;
+        loop {
+            let mut next_at = self.network.spare_handshakes.lock().await;
+            sleep_until(next_at.unwrap_or_else(Instant::now)).await;
+            let gaps = (self.network.addresses.nodes() as u32).div_ceil(SPARES_PER_DIAL_GAP).max(1);
+            *next_at = Some(Instant::now() + DIAL_GAP * gaps);
+            let spare = async { self.dial(connection, address.clone()).await?.outcome.await };
+            if let Ok(Ok(opened)) = timeout(DIAL_GAP, spare).await {
+                *next_at = None;
+                return opened;
             }
         }
     }
