@@ -80,9 +80,9 @@ async fn note_if_log_is_gone(shared: &Shared) -> Result<()> {
     Ok(())
 }
 
-/// Opens the log. `failed_starts` counts the I/O errors in a row. `is_restart` says that the voter has started, or
-/// tried to, since the process began or the node got its vote.
-async fn open(shared: &Shared, failed_starts: &mut usize, is_restart: bool) -> Result<Opened> {
+/// Opens the log. `failed_starts` counts the I/O errors in a row. `is_restart` says that the voter has had a log
+/// since the process began or the node got its vote. One that has only failed to begin its first has none that could have gone.
+async fn open(shared: &Shared, failed_starts: &mut usize, is_restart: &mut bool) -> Result<Opened> {
     let on_damage = if shared.layouts.voters().len() == 1 {
         OnDamage::Refuse
     } else if *failed_starts >= FAILED_STARTS_MAX && shared.read_commit().await.is_ok() {
@@ -92,16 +92,14 @@ async fn open(shared: &Shared, failed_starts: &mut usize, is_restart: bool) -> R
         OnDamage::SetAside
     };
     let disk = shared.env.disk.clone();
-    let noted = if is_restart { note_if_log_is_gone(shared).await } else { Ok(()) };
+    let noted = if *is_restart { note_if_log_is_gone(shared).await } else { Ok(()) };
     let opened = match noted {
         Ok(()) => {
             let is_declared = shared.is_loss_declared.load(Ordering::Relaxed);
-            let look_and_open = move || {
-                let had_log = is_declared && storage::has_log(&disk) == Ok(true);
-                (had_log, storage::open(&disk, on_damage))
-            };
+            let look_and_open = move || (storage::has_log(&disk), storage::open(&disk, on_damage));
             let (had_log, opened) = shared.env.tasks.blocking(look_and_open).await;
-            shared.has_had_log.fetch_or(had_log, Ordering::Relaxed);
+            shared.has_had_log.fetch_or(is_declared && had_log == Ok(true), Ordering::Relaxed);
+            *is_restart |= had_log != Ok(false) || opened.is_ok();
             opened
         }
         Err(error) => Err(error),
@@ -112,7 +110,7 @@ async fn open(shared: &Shared, failed_starts: &mut usize, is_restart: bool) -> R
 }
 
 async fn supervise(shared: Arc<Shared>, mut opened: Option<Opened>) {
-    let (mut failed_starts, mut is_restart) = (0, false);
+    let (mut failed_starts, mut is_restart) = (0, opened.is_some());
     loop {
         let has_vote = |layout: &Arc<Layout>| voters(layout).contains(&shared.env.node);
         if !has_vote(&shared.layouts.current()) {
@@ -123,7 +121,7 @@ async fn supervise(shared: Arc<Shared>, mut opened: Option<Opened>) {
             is_restart = false;
         }
         let (disk, config) = (shared.env.disk.clone(), shared.config.clone());
-        let result = match run(&shared, opened.take(), &mut failed_starts, is_restart).await {
+        let result = match run(&shared, opened.take(), &mut failed_starts, &mut is_restart).await {
             Stop::Found => {
                 tracing::info!("founding the commit log");
                 let position = Position { term: FOUNDING_TERM, index: FOUNDING_COMMIT };
@@ -142,7 +140,6 @@ async fn supervise(shared: Arc<Shared>, mut opened: Option<Opened>) {
             },
             Stop::Failed(error) => Err(error),
         };
-        is_restart = true;
         match result {
             Ok(()) => {}
             Err(error @ Error::UnknownFormat(_)) => return shared.env.halt(error),
@@ -202,7 +199,7 @@ async fn run(
     shared: &Arc<Shared>,
     opened: Option<Opened>,
     failed_starts: &mut usize,
-    is_restart: bool,
+    is_restart: &mut bool,
 ) -> Stop {
     let opened = match opened {
         Some(opened) => Ok(opened),

@@ -66,6 +66,37 @@ fn a_note_that_is_cut_within_its_last_record_does_not_hide_an_acknowledged_write
 }
 
 #[test]
+fn a_founder_that_had_no_room_to_begin_a_log_has_lost_none() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::stopped(world, TestConfig::new(3));
+        let founder = cluster.boot(1);
+        let fill = async {
+            while !["identity.json", "identity.copy"]
+                .iter()
+                .all(|&it| world.disk(3).files().contains(&it.into()))
+            {
+                sleep(Duration::from_micros(10)).await;
+            }
+            world.disk(3).set_capacity(Some(0));
+        };
+        let _started = tokio::join!(
+            founder.start(),
+            founder.found_when_possible(),
+            cluster.restart(2),
+            cluster.restart(3),
+            fill
+        );
+        sleep(Duration::from_secs(10)).await;
+        assert!(!world.disk(3).files().iter().any(|file| file == NOTE));
+        world.disk(3).set_capacity(None);
+        [1, 2].into_iter().for_each(|node| world.kill(node));
+        sleep(Duration::from_secs(5)).await;
+        world.kill(3);
+        assert!(!inspect(&world.start(3)).unwrap().unwrap().identity.has_lost_log);
+    });
+}
+
+#[test]
 fn a_founding_voter_without_its_log_and_its_incarnation_is_a_doubt() {
     for_each_seed(async |world| {
         let cluster = TestCluster::start(world, 3).await;
