@@ -18,6 +18,11 @@ and of a write from 7.3 to 9.4 ms. Without writes nothing changes.
 
 **On a full disk** the entry is written over the file's first, which takes no room. Readers already took the highest intact entry, so the format is the same.
 
+**On a disk that has been full since 0.2.0** there is no such file, and no room to begin one. So it becomes a second name of `last-commit`, which takes no block, and the entry goes over that record's first copy.
+Both versions still read the second. Whichever file is replaced first, the other name keeps the entry. To overwrite `last-commit` under its own name would have raced with that replacement.
+The same work showed, by reading, that a restarted node could overwrite its entry with a lower one. It now keeps the higher.
+`a_member_remembers_commits_although_its_disk_has_been_full_since_an_older_version` fails without this.
+
 **What is left.** A node whose disk is stalled, or full and of a kind that copies on write, can store nothing. It goes on answering, as it must, and forgets those commits at a crash. So does one that loses both files.
 Its folder is then that of a node which never saw them, so no start can tell.
 
@@ -27,3 +32,7 @@ Its folder is then that of a node which never saw them, so no start can tell.
 **An attempt for the stalled disk** is in [a patch](../variants/stalled-notes-and-removed-replicas.patch): answers wait for the note without a limit. The member then shows nothing that it forgets, so that test holds.
 But every HTTP answer waits there, also an error or that of `/ready`, and so does a stop: `a_full_or_stalled_disk_holds_up_neither_writes_nor_a_stop_and_the_note_catches_up` failed.
 A 503 for just the answers that show a commit was not tried. It would end all reads once every disk takes no writes.
+
+**Why no fix is left for it.** In that case every other disk goes back to a copy from before the write, the member's disk has taken nothing since, and all memory is lost. So every byte is what it would be had the write never been made,
+and then the cluster must start. A witness on another node goes back with that node's disk; if one does not, it already holds the voters up. A mark that says "I may have shown more" would have to be written before the stall,
+and so by every running node: each power cut would then need an operator. All that remains is not to show the commit. A node with a stalled disk would then stop answering, after one fault, to guard against the loss of all other disks at once.

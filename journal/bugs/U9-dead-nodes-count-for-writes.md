@@ -21,3 +21,6 @@ so the logs are its two copies either way. A folder that is removed just after t
 
 **An attempt** is in [a patch](../variants/stalled-notes-and-removed-replicas.patch): the node looks for its folders every millisecond. That test still failed, with one zone that could recover the write.
 So to notice sooner is not enough.
+
+**Why no fix is left.** However late a node looks for its folder, the folder can go between that look and the acknowledgement. A question to every replica for each write would shorten the time to one round trip, but not end it.
+Nor would it protect the write: the same removal a moment after the acknowledgement leaves the same files, and no protocol can prevent that one.

@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::IDENTITY_FILE;
+use super::{IDENTITY_FILE, last_commit};
 
 pub(crate) const FILE: &str = "shown-commits";
 /// A [`Shown`], and a checksum of it and the epoch.
@@ -45,30 +45,52 @@ fn entry(epoch: Epoch, Shown { commit, term }: Shown) -> Vec<u8> {
     [commit, term, xxh3_64(&checked.concat())].map(u64::to_le_bytes).concat()
 }
 
+/// `None` if the entry is damaged, or of another epoch.
+fn decode(epoch: Epoch, found: &[u8; ENTRY_BYTES]) -> Option<Shown> {
+    let [commit, term] = [0, 1].map(|field| u64::from_le_bytes(found.as_chunks().0[field]));
+    Some(Shown { commit, term }).filter(|&shown| entry(epoch, shown) == found)
+}
+
 /// The last commit that the folder has noted in `epoch`, or 0. Damaged entries are passed over. This blocks.
 pub(crate) fn read(disk: &Disk, epoch: Epoch) -> Result<Shown> {
     let bytes = disk.read(FILE)?.unwrap_or_default();
-    let intact = bytes.chunks_exact(ENTRY_BYTES).filter_map(|found| {
-        let [commit, term] = [0, 1].map(|field| u64::from_le_bytes(found.as_chunks().0[field]));
-        Some(Shown { commit, term }).filter(|&shown| entry(epoch, shown) == found)
-    });
-    Ok(intact.max().unwrap_or_default())
+    Ok(bytes.as_chunks().0.iter().filter_map(|found| decode(epoch, found)).max().unwrap_or_default())
 }
 
-/// On a full disk, the entry takes the place of the file's first.
-fn write(disk: &Disk, entry: &[u8]) -> Result<()> {
-    append(disk, entry).or_else(|error| disk.overwrite(FILE, entry).map_err(|_| error))
-}
-
-fn append(disk: &Disk, entry: &[u8]) -> Result<()> {
-    if let Ok(file) = disk.open(FILE)
-        && file.len().is_ok_and(|bytes| bytes < FILE_BYTES_MAX && bytes % ENTRY_BYTES as u64 == 0)
-    {
-        file.append(entry)?;
-        return file.sync();
+fn write(disk: &Disk, epoch: Epoch, shown: Shown) -> Result<()> {
+    if append(disk, epoch, shown) == Ok(true) {
+        return Ok(());
     }
     // A folder that was emptied under its node must stay empty, or the next start would take it for a stranger's.
-    if disk.exists(IDENTITY_FILE)? { disk.write_atomically(FILE, entry) } else { Ok(()) }
+    if !disk.exists(IDENTITY_FILE)? {
+        return Ok(());
+    }
+    // Entries are about to go, and an earlier process may have shown more than this one has heard of.
+    let entry = entry(epoch, shown.max(read(disk, epoch).unwrap_or_default()));
+    disk.write_atomically(FILE, &entry).or_else(|error| write_without_room(disk, &entry).map_err(|_| error))
+}
+
+/// Whether the file could be carried on. One that does not end with an entry may be [shared](write_without_room).
+fn append(disk: &Disk, epoch: Epoch, shown: Shown) -> Result<bool> {
+    let (file, mut last) = (disk.open(FILE)?, [0; ENTRY_BYTES]);
+    let bytes = file.len()?;
+    file.read_at(bytes.saturating_sub(ENTRY_BYTES as u64), &mut last)?;
+    let fits = bytes < FILE_BYTES_MAX && bytes % ENTRY_BYTES as u64 == 0 && decode(epoch, &last).is_some();
+    if fits {
+        file.append(&entry(epoch, shown))?;
+        file.sync()?;
+    }
+    Ok(fits)
+}
+
+/// The entry takes the place of the file's first. A folder that has no such file yet shares that of `last-commit`, which
+/// is still read from its second copy. The two part when there is room to replace either.
+fn write_without_room(disk: &Disk, entry: &[u8]) -> Result<()> {
+    if !disk.exists(FILE)? {
+        disk.hard_link(last_commit::FILE, FILE)?;
+        disk.sync_dir("")?;
+    }
+    disk.overwrite(FILE, entry)
 }
 
 /// Writes the file of a running node, once for all the answers that wait.
@@ -105,7 +127,7 @@ impl ShownCommit {
             let shown =
                 *wanted.wait_for(|wanted| wanted.commit > noted).await.expect("this holds the sender");
             let disk = env.disk.clone();
-            let mut writing = std::pin::pin!(env.tasks.blocking(move || write(&disk, &entry(epoch, shown))));
+            let mut writing = std::pin::pin!(env.tasks.blocking(move || write(&disk, epoch, shown)));
             let outcome = match timeout(WRITE_TIMEOUT, &mut writing).await {
                 Ok(outcome) => outcome,
                 Err(_) => {

@@ -119,6 +119,34 @@ fn a_member_remembers_the_commits_that_it_has_seen_while_its_disk_was_full() {
     });
 }
 
+/// 0.2.0 wrote no `shown-commits`. The old voters know of more than its `last-commit` does, and tell it so at the first start.
+#[test]
+fn a_member_remembers_commits_although_its_disk_has_been_full_since_an_older_version() {
+    for_each_seed(async |world| {
+        let (cluster, _) = write_after_copying(world).await;
+        sleep(3 * SECOND).await;
+        let disk = world.start(4).disk;
+        disk.remove("shown-commits").and_then(|()| disk.sync_dir("")).unwrap();
+        world.disk(4).set_capacity(Some(0));
+        cluster.restart(4).await.unwrap();
+        insert(&cluster, 1, "new", 6).await;
+        sleep(5 * SECOND).await;
+        let old = ALL.map(|node| world.disk(node).image());
+        insert(&cluster, 4, "new", 8).await;
+        cluster.node(4).note_shown_commits().await;
+        swap_disks(world, &[1, 2, 3, 5, 6], &old);
+        for capacity in [Some(0), None, None] {
+            world.disk(4).set_capacity(capacity);
+            restart_all(&cluster, &ALL).await;
+            let reason = refusal(&cluster, 1).await;
+            assert!(reason.contains("node 4 (zone zone1, node4) has seen commit"), "{reason}");
+            sleep(3 * SECOND).await;
+            cluster.node(4).note_shown_commits().await;
+            ALL.into_iter().for_each(|node| world.crash(node));
+        }
+    });
+}
+
 /// A known issue. Its folder is that of a node which never saw them.
 #[test]
 #[should_panic(expected = "it has forgotten writes that it showed")]
