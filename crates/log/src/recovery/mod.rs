@@ -148,10 +148,11 @@ pub fn inspect(disk: &Disk) -> Result<LogReport> {
     layouts.extend(layout);
     let intact = Frames::find(disk)?.summarize()?;
     // A note that a start has written in place of a lost one says no more than that did.
-    let is_noted =
-        scan.is_ballot_intact() && !scan.has_lost_witness() && storage::is_synced_note_intact(disk)?;
+    let is_noted = scan.is_ballot_intact() && !scan.has_lost_witness() && scan.note.is_intact();
     // The record may have said that the last entries are committed, and here no other voter may be left to say so.
-    let doubted = scan.doubted.max(if storage::is_last_record_cut(disk)? { entries.last } else { 0 });
+    let doubted = scan.doubted.max(if scan.note.is_last_record_cut() { entries.last } else { 0 });
+    // A recovery leaves out entries that no note calls committed. It must not do that unasked on the word of a copy.
+    let is_witnessed = scan.unwitnessed().is_none() && storage::read_unwitnessed(disk)? <= scan.confirmed;
     let has_log_files = disk.list(VOTER_FOLDER)?.iter().any(|name| !name.ends_with(".tmp"));
     // A voter saves its incarnation before it counts towards any quorum.
     let has_voter_files = has_log_files || disk.exists(incarnation::FILE)?;
@@ -166,7 +167,7 @@ pub fn inspect(disk: &Disk) -> Result<LogReport> {
         is_refilling: entries.end() < (refilled_at.term, refilled_at.index),
         has_never_voted: saved_history.is_some() && !has_voter_files,
         has_discarded_log: disk.exists(storage::DISCARDED_FOLDER)? && !has_log_files,
-        has_note: is_noted || (!scan.has_lost_witness() && scan.fits_unfinished_note(disk)?),
+        has_note: is_witnessed && (is_noted || (!scan.has_lost_witness() && scan.fits_unfinished_note())),
         entries: scan.state.is_some().then_some(entries),
         term: intact.pieces.iter().map(|piece| piece.term).fold(scan.hard_state.term, u64::max),
         known_committed: scan.known_committed.max(scan.hard_state.lost_through),

@@ -12,6 +12,7 @@ pub(crate) const FOLDER: &str = "log/voter";
 pub(super) const SNAPSHOT_FILE: &str = "log/voter/base";
 pub(super) const HARD_STATE_FILE: &str = "log/voter/ballot";
 pub(super) const COMMIT_INDEX_FILE: &str = "log/voter/committed";
+pub(super) const UNWITNESSED_FILE: &str = "log/voter/unwitnessed";
 
 /// The state just before the log's first entry. No entry is of use without it, so its file holds it twice.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -93,7 +94,20 @@ impl Stored for CommitIndex {
 ///
 /// It is a second witness, beside the [note](super::synced). It is never synced, so damage to it is no error.
 pub(crate) fn read_commit_index(disk: &Disk) -> Result<Commit> {
-    match disk.read_record(COMMIT_INDEX_FILE) {
+    read_commit(disk, COMMIT_INDEX_FILE)
+}
+
+/// The last entry that a start has found [unwitnessed](super::Scan::unwitnessed), or 0. It means nothing once that is committed.
+pub(crate) fn read_unwitnessed(disk: &Disk) -> Result<Commit> {
+    read_commit(disk, UNWITNESSED_FILE)
+}
+
+pub(super) fn write_unwitnessed(disk: &Disk, last: Commit) -> Result<()> {
+    disk.write_record(UNWITNESSED_FILE, &CommitIndex(last))
+}
+
+fn read_commit(disk: &Disk, path: &str) -> Result<Commit> {
+    match disk.read_record(path) {
         Err(Error::Corrupt(_)) => Ok(0),
         read => Ok(read?.map_or(0, |CommitIndex(commit)| commit)),
     }

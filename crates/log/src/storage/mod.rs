@@ -40,6 +40,7 @@ use raft::prelude::{ConfState, Entry, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::files::read_unwitnessed;
 pub(crate) use self::files::{FOLDER, HardState, RaftSnapshot, read_commit_index};
 pub(crate) use self::key_files::{FILTER_BITS_PER_KEY, KeyFiles};
 pub use self::open::is_log_gone;
@@ -48,7 +49,6 @@ pub(crate) use self::salvage::{Stretch, all_stretches, continuation, list_stretc
 pub(crate) use self::scan::{Scan, ScanOptions, Scanned};
 use self::segment::Segment;
 use self::synced::SyncedNote;
-pub(crate) use self::synced::{is_last_record_cut, is_synced_note_intact};
 pub(crate) use self::writer::{Job, RESERVE_BYTES, Room, Writer};
 use crate::entry::{effect_of, size_bytes};
 use crate::state::{FOUNDING_COMMIT, Generation, voters};

@@ -11,10 +11,10 @@ use hexad_model::{Commit, Error, Result};
 use hexad_runtime::Disk;
 use parking_lot::Mutex;
 
-use super::files::{COMMIT_INDEX_FILE, SNAPSHOT_FILE};
+use super::files::{COMMIT_INDEX_FILE, SNAPSHOT_FILE, UNWITNESSED_FILE, write_unwitnessed};
 use super::scan::{Scan, ScanOptions, Scanned};
 use super::segment::Segment;
-use super::synced::{NOTE_FILE, Synced, SyncedNote, is_last_record_cut};
+use super::synced::{NOTE_FILE, Synced, SyncedNote};
 use super::writer::RESERVE_BYTES;
 use super::{FOLDER, HardState, Position, RaftSnapshot, Store};
 use crate::state::State;
@@ -138,8 +138,12 @@ fn scan_and_set_aside(disk: &Disk, on_damage: OnDamage) -> Result<Scan> {
         scan.hard_state.write(disk)?;
     }
     // That record may have said that the last entries are committed, and the new note will not show the cut.
-    if is_last_record_cut(disk).unwrap_or(true) {
+    if scan.note.is_last_record_cut() {
         scan.doubted = scan.doubted.max(last);
+    }
+    // Nor will it show that it was made from the copy.
+    if let Some(last) = scan.unwitnessed() {
+        write_unwitnessed(disk, last)?;
     }
     // The note is about to be made to fit the log. Nothing would then keep the hint from vouching for overruled entries.
     if scan.has_rival_of_synced_entry() {
@@ -158,7 +162,7 @@ pub(crate) fn open_through(disk: &Disk, through: Commit) -> Result<Opened> {
         .set_aside
         .iter()
         .map(String::as_str)
-        .chain([COMMIT_INDEX_FILE])
+        .chain([COMMIT_INDEX_FILE, UNWITNESSED_FILE])
         .try_for_each(|path| disk.remove(path))?;
     Ok(opened)
 }

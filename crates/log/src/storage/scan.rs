@@ -16,10 +16,7 @@ use super::files::HARD_STATE_FILE;
 use super::open::name_before_set_aside;
 use super::salvage::list_stretches;
 use super::segment::{Frame, Segment, damaged_frames_max, is_unfinished_frame, read_frame};
-use super::synced::{
-    NOTE_FILE, Synced, has_intact_record, highest_noted, is_intact_before_last_write, is_synced_note_intact,
-    last_intact_doubt,
-};
+use super::synced::{NOTE_FILE, Note, Synced};
 use super::{FOLDER, HardState, KeyFiles, Position, RaftSnapshot, Tail, read_commit_index};
 use crate::entry::effect_of;
 use crate::state::{Generation, State};
@@ -46,6 +43,8 @@ pub(crate) struct Scan {
     pub doubted: Commit,
     /// What was found damaged. A last write that was plainly never finished does not count.
     pub damage: Vec<String>,
+    /// Empty if it is gone, or counts as damaged for an I/O error.
+    pub note: Note,
     /// The commit index in the note.
     pub(super) noted_commit: Commit,
     pub(super) tail: Tail,
@@ -124,6 +123,7 @@ impl Scan {
             synced: Position::default(),
             doubted: 0,
             damage: Vec::new(),
+            note: Note::default(),
             noted_commit: 0,
             tail: Tail::default(),
             key_files: KeyFiles::new(disk),
@@ -153,13 +153,10 @@ impl Scan {
             scan.damaged_files.push(HARD_STATE_FILE.into());
         }
         let hinted = scan.unless_damaged(read_commit_index(disk).map(Some))?.unwrap_or(0);
-        let note @ Synced { last, ballot, committed, doubted } =
-            scan.unless_damaged(Synced::read(disk).map(Some))?.unwrap_or(Synced::LOST);
+        scan.note = scan.unless_damaged(Note::read(disk).map(Some))?.unwrap_or_default();
+        let note @ Synced { last, ballot, committed, doubted } = scan.note.synced();
         (scan.known_committed, scan.noted_commit, scan.doubted) = (hinted.max(committed), committed, doubted);
-        // A note that cannot be read has been counted as damage already.
-        if note != Synced::LOST {
-            scan.highest_noted = scan.unless_damaged(highest_noted(disk).map(Some))?.unwrap_or_default();
-        }
+        scan.highest_noted = scan.note.highest();
         let HardState { term, vote, .. } = &mut scan.hard_state;
         (scan.synced, (*term, *vote)) = (last, ballot.max((*term, *vote)));
         if let Some((snapshot, key_files)) = scan.unless_damaged(read_snapshot(disk))? {
@@ -180,7 +177,7 @@ impl Scan {
         if note == Synced::LOST {
             scan.is_note_lost = true;
         } else {
-            scan.compare_ends(disk, &names)?;
+            scan.compare_ends(&names);
         }
         // A voter writes its note before any other file, so only an empty folder has none to lose.
         if names.iter().any(|name| !name.ends_with(".tmp")) {
@@ -191,7 +188,8 @@ impl Scan {
             (scan.synced, scan.doubted) = (scan.synced.max(scan.written), Commit::MAX);
         }
         // The records that are gone may have said that any entry is committed. If the log ends before the note, it is the older one.
-        if scan.is_note_behind && !scan.has_lost_synced_entries() {
+        let is_copy_behind = scan.note.rests_on_copy && scan.last_frame > last.index;
+        if (scan.is_note_behind || is_copy_behind) && !scan.has_lost_synced_entries() {
             scan.doubted = scan.doubted.max(scan.last_frame);
         }
         if scan.doubted == Commit::MAX {
@@ -222,34 +220,28 @@ impl Scan {
     }
 
     /// Finds out whether the ends of both the log and the note are damaged. Each is synced before the other is written,
-    /// so no crash tears both. This blocks.
-    fn compare_ends(&mut self, disk: &Disk, names: &[String]) -> Result<()> {
+    /// so no crash tears both.
+    fn compare_ends(&mut self, names: &[String]) {
         let is_short = self.synced.index > self.written.index.max(self.tail.last);
-        if (is_short || self.written.index > self.tail.last)
-            && self.unless_damaged(is_synced_note_intact(disk).map(Some))? != Some(true)
-        {
+        if (is_short || self.written.index > self.tail.last) && !self.note.is_intact() {
             self.is_note_lost |= self.written.index > self.tail.last;
             // The note may have gone on beyond its damage, and a log that ends before it shows nothing of how far.
-            if is_short && !self.fits_interrupted_repair(disk, names)? {
+            if is_short && !self.fits_interrupted_repair(names) {
                 self.is_note_lost = true;
                 self.is_end_cut |= self.synced.index > self.unreadable_through;
                 // A log that is cut between two frames has no damaged file of its own to keep.
                 self.damaged_files.push(NOTE_FILE.into());
             }
         }
-        Ok(())
     }
 
     /// Finds out whether the note has lost more than a power cut takes. The log then proves nothing by looking sound.
     /// `is_note_outrun` says that the log holds entries which needed later records than the note has. This blocks.
     fn look_for_witness_of_end(&mut self, disk: &Disk, is_note_outrun: bool) -> Result<()> {
-        let mut note_is = |test: fn(&Disk) -> Result<bool>| -> Result<bool> {
-            Ok(self.unless_damaged(test(disk).map(Some))? == Some(true))
-        };
-        let is_gone = !note_is(has_intact_record)?;
-        let is_torn = is_gone || !note_is(is_synced_note_intact)?;
+        let is_gone = !self.note.has_intact_record();
+        let is_torn = is_gone || !self.note.is_intact();
         let is_beyond_crash =
-            is_gone || (is_torn && (is_note_outrun || !note_is(is_intact_before_last_write)?));
+            is_gone || (is_torn && (is_note_outrun || !self.note.is_intact_before_last_write()));
         // A crash can leave a new segment empty, but the note is not written between its creation and its first entry.
         let is_emptied = self.is_last_segment_empty && (is_torn || is_note_outrun);
         self.is_note_lost |= is_beyond_crash || is_emptied;
@@ -265,13 +257,13 @@ impl Scan {
     }
 
     /// Whether the files are as a power cut leaves them while the log is being repaired: a segment has been set aside and
-    /// replaced, and only the note's last write is torn. This blocks.
-    fn fits_interrupted_repair(&mut self, disk: &Disk, names: &[String]) -> Result<bool> {
+    /// replaced, and only the note's last write is torn.
+    fn fits_interrupted_repair(&self, names: &[String]) -> bool {
         // A start may have been cut short after it had set this very note aside, so only segments count.
         let mut set_aside = names.iter().filter_map(|name| name_before_set_aside(name));
-        Ok(!self.is_note_lost
+        !self.is_note_lost
             && set_aside.any(|name| Segment::named(name).is_some())
-            && self.unless_damaged(is_intact_before_last_write(disk).map(Some))? == Some(true))
+            && self.note.is_intact_before_last_write()
     }
 
     /// The last entry that the records which are missing from the note's end can have been about. This blocks.
@@ -280,7 +272,7 @@ impl Scan {
             return Ok(UNBOUNDED);
         }
         let in_log = self.last_frame.max(self.synced.index).max(self.unreadable_through);
-        let noted = last_intact_doubt(disk).unwrap_or_default();
+        let noted = self.note.last_intact_doubt();
         if self.is_end_unwitnessed {
             return Ok(noted.max(UNWITNESSED));
         }
@@ -290,7 +282,7 @@ impl Scan {
         }
         // Files that were set aside count only if the record which says what they hold may be lost too. They may be
         // no more than the torn write of an earlier power cut.
-        let set_aside = if is_intact_before_last_write(disk) == Ok(true) && !self.is_note_lost {
+        let set_aside = if self.note.is_intact_before_last_write() && !self.is_note_lost {
             Vec::new()
         } else {
             list_stretches(disk, 0, false)?
@@ -362,12 +354,17 @@ impl Scan {
     }
 
     /// Whether the files are as a crash leaves them while it writes the note: all else is sound, and the log is at most
-    /// one job ahead of the note. This blocks.
-    pub fn fits_unfinished_note(&self, disk: &Disk) -> Result<bool> {
+    /// one job ahead of the note.
+    pub fn fits_unfinished_note(&self) -> bool {
         // Trimming leaves the note ahead of the Raft snapshot. Installing one first lowers the note to nothing.
         let is_stale = (1..self.tail.snapshot.index).contains(&self.synced.index);
         let is_sound = self.state.is_some() && self.damage.is_empty() && self.damaged_files.is_empty();
-        Ok(is_sound && !is_stale && !self.is_note_lost && is_intact_before_last_write(disk)?)
+        is_sound && !is_stale && !self.is_note_lost && self.note.is_intact_before_last_write()
+    }
+
+    /// The log's last entry, if only the note's copy says that it is not committed. An old copy would say the same.
+    pub fn unwitnessed(&self) -> Option<Commit> {
+        Some(self.written.index).filter(|&last| self.note.rests_on_copy && last > self.confirmed)
     }
 
     /// Whether the file that holds the voter's term passes its checksum.

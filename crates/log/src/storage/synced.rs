@@ -26,6 +26,8 @@ const WRITE_BYTES: usize = COPIES * RECORD_BYTES;
 const BYTES_MAX: u64 = (4096 * WRITE_BYTES) as u64;
 /// On a full disk it cannot be begun again, and goes on into the second half of this.
 const ALLOCATED_BYTES: u64 = 2 * BYTES_MAX;
+/// A note is not given up for an error that passes at once.
+const READ_TRIES: usize = 3;
 
 /// One record of the note. The last that is intact counts.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -44,16 +46,6 @@ impl Synced {
     /// Stands for a note of which nothing is left.
     pub const LOST: Self =
         Self { last: Position { term: 0, index: 0 }, ballot: (0, 0), committed: 0, doubted: Commit::MAX };
-
-    /// What the note says. If its last record is lost, every entry is doubted.
-    pub fn read(disk: &Disk) -> Result<Self> {
-        let bytes = read_note(disk)?;
-        let last_intact = |bytes: &[u8]| bytes.as_chunks().0.iter().rev().find_map(Self::decode);
-        // A write that ends within its first copy was never finished, so nobody was told of it.
-        let last_write = bytes.chunks(WRITE_BYTES).rfind(|write| write.len() >= RECORD_BYTES);
-        let earlier = || Self { doubted: Commit::MAX, ..last_intact(&bytes).unwrap_or(Self::LOST) };
-        Ok(last_write.and_then(last_intact).unwrap_or_else(earlier))
-    }
 
     /// `None` if the record is damaged.
     fn decode(record: &[u8; RECORD_BYTES]) -> Option<Self> {
@@ -76,72 +68,100 @@ impl Synced {
     }
 }
 
-/// The note's bytes. If it has lost its end and the [copy](note_copy) has not, that follows its last intact record. This blocks.
-fn read_note(disk: &Disk) -> Result<Vec<u8>> {
-    let mut bytes = disk.read(NOTE_FILE)?.unwrap_or_default();
-    let records = bytes.as_chunks().0;
-    let last = records.iter().enumerate().rev().find_map(|(at, record)| Some((at, Synced::decode(record)?)));
-    let intact_len = last.map_or(0, |(at, _)| (at / COPIES + 1) * WRITE_BYTES);
-    let is_whole = last.is_some() && intact_len == bytes.len();
-    let copy = note_copy::read(disk).or_else(|error| if is_whole { Ok(Vec::new()) } else { Err(error) })?;
-    let Some(copied) = copy.first_chunk().and_then(Synced::decode) else { return Ok(bytes) };
-    let record = copied.encode();
-    // A crash can leave it behind a note that has just begun again, and so no longer has its record.
-    let is_older = |(_, last): (usize, Synced)| {
-        copied.committed < last.committed
-            || copied.doubted < last.doubted
-            || copied.ballot < last.ballot
-            || (copied != last && records.iter().any(|it| *it == *record))
-            // No second write begins before the first has been copied.
-            || (copied == last && bytes.len() > intact_len + WRITE_BYTES)
-    };
-    if !last.is_some_and(is_older) {
-        bytes.resize(intact_len, 0);
-        bytes.extend(record.repeat(COPIES));
+/// One reading of the note. An error can pass between two, so all questions are put to the same.
+#[derive(Default)]
+pub(crate) struct Note {
+    /// If the file has lost its end and the [copy](note_copy) has not, that follows its last intact record.
+    bytes: Vec<u8>,
+    /// Whether only the copy has the last record. No crash does that, and nothing then shows that the copy is current.
+    pub(super) rests_on_copy: bool,
+}
+
+impl Note {
+    /// A file that cannot be read counts as gone, if there is a copy to take its place. This blocks.
+    pub(super) fn read(disk: &Disk) -> Result<Self> {
+        let read =
+            (1..READ_TRIES).fold(disk.read(NOTE_FILE), |read, _| read.or_else(|_| disk.read(NOTE_FILE)));
+        let failure = read.as_ref().err().cloned();
+        let mut bytes = read.ok().flatten().unwrap_or_default();
+        let records = bytes.as_chunks().0;
+        let last =
+            records.iter().enumerate().rev().find_map(|(at, record)| Some((at, Synced::decode(record)?)));
+        let intact_len = last.map_or(0, |(at, _)| (at / COPIES + 1) * WRITE_BYTES);
+        let is_whole = last.is_some() && intact_len == bytes.len();
+        let copy =
+            note_copy::read(disk).or_else(|error| if is_whole { Ok(Vec::new()) } else { Err(error) })?;
+        let Some(copied) = copy.first_chunk().and_then(Synced::decode) else {
+            return failure.map_or(Ok(Self { bytes, rests_on_copy: false }), Err);
+        };
+        let record = copied.encode();
+        // A crash can leave it behind a note that has just begun again, and so no longer has its record.
+        let is_older = last.is_some_and(|(_, last)| {
+            copied.committed < last.committed
+                || copied.doubted < last.doubted
+                || copied.ballot < last.ballot
+                || (copied != last && records.iter().any(|it| *it == *record))
+                // No second write begins before the first has been copied.
+                || (copied == last && bytes.len() > intact_len + WRITE_BYTES)
+        });
+        if !is_older {
+            bytes.resize(intact_len, 0);
+            bytes.extend(record.repeat(COPIES));
+        }
+        Ok(Self { bytes, rests_on_copy: !is_older && last.is_none_or(|(_, last)| last != copied) })
     }
-    Ok(bytes)
+
+    fn intact_records(&self) -> impl DoubleEndedIterator<Item = Synced> {
+        intact_records(&self.bytes)
+    }
+
+    /// What it says. If its last record is lost, every entry is doubted.
+    pub(super) fn synced(&self) -> Synced {
+        // A write that ends within its first copy was never finished, so nobody was told of it.
+        let last_write = self.bytes.chunks(WRITE_BYTES).rfind(|write| write.len() >= RECORD_BYTES);
+        let earlier =
+            || Synced { doubted: Commit::MAX, ..self.intact_records().next_back().unwrap_or(Synced::LOST) };
+        last_write.and_then(|write| intact_records(write).next_back()).unwrap_or_else(earlier)
+    }
+
+    /// Whether there is a note, and a copy of its last record is intact.
+    pub fn is_intact(&self) -> bool {
+        ends_intact(&self.bytes)
+    }
+
+    /// Whether anything is left of it. Its first write is atomic, so no crash takes that.
+    pub(super) fn has_intact_record(&self) -> bool {
+        self.intact_records().next().is_some()
+    }
+
+    /// Whether it ends within the first copy of a record. Damage can cut one there that was finished.
+    pub fn is_last_record_cut(&self) -> bool {
+        (1..RECORD_BYTES).contains(&(self.bytes.len() % WRITE_BYTES))
+    }
+
+    /// Whether the write before its last is intact. A crash can leave the last in any state.
+    pub(super) fn is_intact_before_last_write(&self) -> bool {
+        intact_records(self.bytes.chunks(WRITE_BYTES).nth_back(1).unwrap_or_default()).next().is_some()
+    }
+
+    /// What the last record that is intact doubts.
+    pub(super) fn last_intact_doubt(&self) -> Commit {
+        self.intact_records().next_back().map_or(0, |record| record.doubted)
+    }
+
+    /// The highest position in any intact record, even if the note has been lowered since.
+    pub(super) fn highest(&self) -> Position {
+        self.intact_records().map(|record| record.last).max().unwrap_or_default()
+    }
+}
+
+fn intact_records(bytes: &[u8]) -> impl DoubleEndedIterator<Item = Synced> {
+    bytes.as_chunks().0.iter().filter_map(Synced::decode)
 }
 
 fn ends_intact(bytes: &[u8]) -> bool {
     let mut last_copies = bytes.as_chunks().0.iter().rev().take(COPIES);
     bytes.len().is_multiple_of(WRITE_BYTES) && last_copies.any(|it| Synced::decode(it).is_some())
-}
-
-/// Whether there is a note, and a copy of its last record is intact. This blocks.
-pub(crate) fn is_synced_note_intact(disk: &Disk) -> Result<bool> {
-    Ok(ends_intact(&read_note(disk)?))
-}
-
-/// Whether anything is left of the note. Its first write is atomic, so no crash takes that. This blocks.
-pub(super) fn has_intact_record(disk: &Disk) -> Result<bool> {
-    let bytes = read_note(disk)?;
-    Ok(bytes.as_chunks().0.iter().any(|it| Synced::decode(it).is_some()))
-}
-
-/// Whether the note ends within the first copy of a record. Damage can cut one there that was finished. This blocks.
-pub(crate) fn is_last_record_cut(disk: &Disk) -> Result<bool> {
-    let bytes = read_note(disk)?;
-    Ok((1..RECORD_BYTES).contains(&(bytes.len() % WRITE_BYTES)))
-}
-
-/// Whether the write before the note's last is intact. A crash can leave the last in any state. This blocks.
-pub(super) fn is_intact_before_last_write(disk: &Disk) -> Result<bool> {
-    let bytes = read_note(disk)?;
-    let write = bytes.chunks(WRITE_BYTES).nth_back(1).unwrap_or_default();
-    Ok(write.as_chunks().0.iter().any(|it| Synced::decode(it).is_some()))
-}
-
-/// What the last record that is intact doubts. This blocks.
-pub(super) fn last_intact_doubt(disk: &Disk) -> Result<Commit> {
-    let bytes = read_note(disk)?;
-    Ok(bytes.as_chunks().0.iter().rev().find_map(Synced::decode).map_or(0, |record| record.doubted))
-}
-
-/// The highest position in any intact record, even if the note has been lowered since. This blocks.
-pub(super) fn highest_noted(disk: &Disk) -> Result<Position> {
-    let bytes = read_note(disk)?;
-    let records = bytes.as_chunks().0.iter().filter_map(Synced::decode);
-    Ok(records.map(|record| record.last).max().unwrap_or_default())
 }
 
 /// The writing end of the note. What a method writes is durable when it returns.
@@ -172,12 +192,9 @@ impl SyncedNote {
             highest: current.last,
         };
         if !is_shared && disk.exists(NOTE_FILE)? {
-            // A part of a write at its end would put all the later ones out of step. And a garbled one would look like
-            // damage, if a second power cut garbled the next.
-            let is_torn = disk.read(NOTE_FILE).is_ok_and(|bytes| !ends_intact(&bytes.unwrap_or_default()));
-            let may_append = !is_torn || !note.has_room_to_begin_again();
-            note.open = Some(note.open_file()?)
-                .filter(|(_, len)| may_append && len.is_multiple_of(WRITE_BYTES as u64));
+            // A torn write at its end would look like damage, if a second power cut garbled the next.
+            let is_whole = disk.read(NOTE_FILE).is_ok_and(|bytes| ends_intact(&bytes.unwrap_or_default()));
+            note.open = Some(note.open_file()?).filter(|_| is_whole || !note.has_room_to_begin_again());
         } else {
             note.settle()?;
         }
@@ -240,6 +257,9 @@ impl SyncedNote {
         // Taken, since a failed sync may have dropped pages that a second sync would not write.
         self.open = Some(match self.open.take() {
             Some((file, len)) if len < BYTES_MAX || !self.has_room_to_begin_again() => {
+                // A part of a write at its end would put all the later ones out of step.
+                let padding = vec![0; (len.next_multiple_of(WRITE_BYTES as u64) - len) as usize];
+                let records = [padding, records].concat();
                 file.append(&records)?;
                 file.sync()?;
                 (file, len + records.len() as u64)
@@ -281,25 +301,7 @@ fn a_copy_vouches_for_no_note_that_has_more_than_one_write_behind_its_record() {
         for garbled_writes in [1, 2] {
             let note = [record.repeat(COPIES), vec![0; garbled_writes * WRITE_BYTES]].concat();
             disk.write_atomically(NOTE_FILE, &note).unwrap();
-            assert_eq!(is_synced_note_intact(&disk), Ok(garbled_writes == 1));
+            assert_eq!(Note::read(&disk).unwrap().is_intact(), garbled_writes == 1);
         }
-    });
-}
-
-/// A known issue. These are also the files of a voter that has lost only its note, and never acknowledged the second entry.
-#[test]
-#[should_panic(expected = "the old copy is trusted")]
-fn an_old_copy_does_not_pass_for_a_note_that_is_gone() {
-    hexad_runtime::sim::run(1, async |world| {
-        let disk = world.start(1).disk;
-        disk.create_dir(super::FOLDER).unwrap();
-        disk.format().raise(hexad_model::Format::NEWEST);
-        let [old, new] =
-            [1, 2].map(|index| Synced { last: Position { term: 1, index }, ..Synced::default() });
-        note_copy::write(&disk, &old.encode(), || true).unwrap();
-        disk.write_atomically(NOTE_FILE, &[old, new].map(|it| it.encode().repeat(COPIES)).concat()).unwrap();
-        assert!(Synced::read(&disk).unwrap() == new);
-        disk.remove(NOTE_FILE).unwrap();
-        assert!(Synced::read(&disk).unwrap() != old, "the old copy is trusted");
     });
 }

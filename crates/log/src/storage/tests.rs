@@ -55,7 +55,7 @@ fn for_each_crash(removal: impl Fn() -> Job, check: impl Fn(LogReport)) {
             world.crash(1);
             let disk = world.start(1).disk;
             // Damage to a finished record leaves the same bytes as a crash within it, so that has to be a doubt.
-            if is_synced_note_intact(&disk).unwrap() {
+            if synced::Note::read(&disk).unwrap().is_intact() {
                 check(inspect(&disk).unwrap());
             }
         });
@@ -92,7 +92,7 @@ fn assert_no_doubt_after(prepare: impl Fn(&Store), removal: impl Fn() -> Job) {
             let is_cut = writer.run(&removal()).is_err();
             world.crash(1);
             let disk = world.start(1).disk;
-            if is_synced_note_intact(&disk).unwrap() {
+            if synced::Note::read(&disk).unwrap().is_intact() {
                 assert_eq!(inspect(&disk).unwrap().doubted, 0, "after {writes} writes");
             }
             is_cut
@@ -385,7 +385,7 @@ fn a_power_cut_that_leaves_the_note_intact_is_no_doubt() {
                 });
                 world.crash(1);
                 let disk = world.start(1).disk;
-                if is_synced_note_intact(&disk).unwrap() {
+                if synced::Note::read(&disk).unwrap().is_intact() {
                     assert_eq!(inspect(&disk).unwrap().doubted, 0, "seed {seed}, after {writes} writes");
                 }
                 is_cut

@@ -500,24 +500,54 @@ fn logs_and_notes_that_are_cut_off_on_most_voters_are_repaired_from_the_other() 
     });
 }
 
-/// A known issue. The copy stands in only for a note that can be read.
 #[test]
-#[should_panic(expected = "the log stays stopped")]
 fn most_voters_go_on_although_their_notes_cannot_be_read() {
     sim::run(1, async |world| {
         let (mut cluster, holders, _) = crash_with(world, 0, true).await;
         for node in holders {
             cluster.world.disk(node).fail_reads(sim::ReadFaults::File("log/voter/synced".into()));
         }
-        let comes_back = async {
+        restart_all(&mut cluster).await;
+        assert_comes_back(&cluster, 0).await;
+    });
+}
+
+#[test]
+fn a_voter_that_lagged_does_not_vouch_for_short_logs_whose_notes_cannot_be_read() {
+    for has_copies in [false, true] {
+        sim::run(1, async |world| {
+            let (mut cluster, holders, offset) = crash_with(world, 1, has_copies).await;
+            for node in holders {
+                cut_ends(&cluster, node, offset);
+                cluster.world.disk(node).fail_reads(sim::ReadFaults::File(NOTE.into()));
+            }
+            restart_all(&mut cluster).await;
+            sleep(10 * SECOND).await;
+            assert!(cluster.log(0).read_commit().await.is_err());
+        });
+    }
+}
+
+#[test]
+fn most_voters_go_on_although_their_notes_were_torn_on_full_disks() {
+    for (bytes, has_copies) in with_and_without([20, 70]) {
+        sim::run(1, async |world| {
+            let (mut cluster, holders, _) = crash_with(world, 0, has_copies).await;
             restart_all(&mut cluster).await;
             assert_comes_back(&cluster, 0).await;
-        };
-        assert!(
-            tokio::time::timeout(std::time::Duration::from_secs(9), comes_back).await.is_ok(),
-            "the log stays stopped"
-        );
-    });
+            for _ in 0..2 {
+                // A simulated power cut would also take the room that the files hold in advance.
+                (0..3).for_each(|node| cluster.world.kill(node));
+                for &node in &holders {
+                    cluster.world.disk(node).set_capacity(Some(0));
+                    let file = cluster.world.start(node).disk.open(NOTE).unwrap();
+                    file.append(&vec![7; bytes]).and_then(|()| file.sync()).unwrap();
+                }
+                restart_all(&mut cluster).await;
+                assert_comes_back(&cluster, 0).await;
+            }
+        });
+    }
 }
 
 #[test]

@@ -187,6 +187,53 @@ fn either_zone_knows_a_write_to_be_committed_as_soon_as_it_is_acknowledged() {
     });
 }
 
+/// One write back, the copy is that of a voter which has synced the last entry, and never acknowledged it.
+#[test]
+fn an_old_copy_of_a_lost_note_lets_no_recovery_drop_a_write_unasked() {
+    const WRITE_BYTES: usize = 112;
+    for (age, is_gone) in [(1, true), (1, false), (2, true), (3, true), (6, false)] {
+        for is_restarted in [false, true] {
+            for_each_seed(async |world| {
+                let (cluster, commit) = power_cut_after_writes(world).await;
+                let (disk, note) = (world.disk(1), world.disk(1).contents().remove(NOTE).unwrap());
+                let says_committed = |write: &[u8]| write.get(32..40) == Some(&commit.to_le_bytes());
+                let old = (note.chunks(WRITE_BYTES).position(says_committed).unwrap() - age) * WRITE_BYTES;
+                assert!(disk.edit("log/voter/last-synced", |it| *it = note[old..][..WRITE_BYTES / 2].into()));
+                disk.edit(NOTE, |it| it.truncate(if is_gone { 0 } else { old }));
+                for witness in ["last-commit", "shown-commits", "log/voter/committed"] {
+                    disk.edit(witness, Vec::clear);
+                }
+                if is_restarted {
+                    cluster.restart(1).await.unwrap();
+                    sleep(5 * SECOND).await;
+                }
+                let plan = Plan::new(&reports(&cluster, &[1]).unwrap()).unwrap();
+                assert!(plan.commit >= commit || !plan.keeps_everything(), "it is dropped unasked");
+                assert!(plan.commit >= commit || age == 1, "the log shows that the copy is old");
+            });
+        }
+    }
+}
+
+#[test]
+fn a_voter_that_went_on_from_the_copy_of_its_note_is_no_doubt_once_it_has_caught_up() {
+    for_each_seed(async |world| {
+        let scene = Scene::new(world).await;
+        let _ = scene.overrule(scene.cluster.insert(scene.entry, &triples("stray")), sleep(3 * SECOND)).await;
+        let all = Vec::from_iter(1..=scene.cluster.config.nodes);
+        all.iter().for_each(|&node| world.crash(node));
+        assert!(world.disk(scene.zone[0]).edit(NOTE, Vec::clear));
+        let doubts = |nodes| Plan::new(&reports(&scene.cluster, nodes).unwrap()).unwrap().doubts;
+        assert_eq!(doubts(&all), [""; 0]);
+        world.heal();
+        crate::absent::restart_all(&scene.cluster, &all).await;
+        scene.cluster.wait_ready().await;
+        sleep(5 * SECOND).await;
+        all.iter().for_each(|&node| world.kill(node));
+        assert_eq!(doubts(&scene.zone), [""; 0]);
+    });
+}
+
 #[test]
 fn damage_to_the_note_of_commits_costs_no_acknowledged_write_even_after_a_restart() {
     let damages: [fn(&mut Vec<u8>); 4] = [
