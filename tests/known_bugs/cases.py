@@ -11,6 +11,11 @@ from harness import http, wait_until
 OLD_FOLDERS = Path(__file__).resolve().parent.parent / "old_folders"
 
 
+def keep_files_in_memory(cluster):
+    """A sync can take seconds on a disk that other tests share."""
+    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", cluster.scratch], check=True)
+
+
 def start_small(cluster, *flags, nodes=1, **more):
     cluster.up("--nodes", nodes, "--zones", min(nodes, 3), "--memory", "128MiB", *flags, **more)
 

@@ -19,6 +19,9 @@ pub type NodeId = u32;
 const PORTS: std::ops::Range<u16> = 20_000..30_000;
 const RESERVING_HOST: &str = "127.255.255.254";
 const LOG_LINES_SHOWN: usize = 15;
+const MEMORY_FOLDER: &str = "/dev/shm";
+/// In a container it may have only 64 MB, which a node takes for a full disk.
+const MEMORY_FOLDER_BYTES_MIN: u64 = 4 << 30;
 
 #[derive(Debug, Clone, Deserialize)]
 pub struct NodeStatus {
@@ -71,6 +74,7 @@ pub struct Builder {
     memory: String,
     flags: Vec<String>,
     env: Vec<(String, OsString)>,
+    parent: PathBuf,
 }
 
 /// The hash of a first token, and the token.
@@ -112,10 +116,21 @@ impl Builder {
         self
     }
 
+    /// Keeps the nodes' files in memory, if the machine has the room. It is for tests that are not about disks, and whose
+    /// settings leave a write only seconds: a disk that others use too may take as long over its syncs.
+    pub fn with_files_in_memory(self) -> Self {
+        let free_bytes = rustix::fs::statvfs(MEMORY_FOLDER).map_or(0, |it| it.f_bavail * it.f_frsize);
+        if free_bytes < MEMORY_FOLDER_BYTES_MIN {
+            self
+        } else {
+            Self { parent: MEMORY_FOLDER.into(), ..self }
+        }
+    }
+
     /// `{port}` in a setting or a flag stands for the cluster's port.
     pub fn start(self) -> Cluster {
         let mut cluster = Cluster {
-            dir: tempfile::tempdir().unwrap(),
+            dir: tempfile::tempdir_in(&self.parent).unwrap(),
             port: Port::reserve(),
             env: self.env,
             token: None,
@@ -144,7 +159,13 @@ pub struct Cluster {
 impl Cluster {
     /// Three nodes in three zones, unless told otherwise.
     pub fn builder() -> Builder {
-        Builder { nodes: 3, memory: "256MiB".into(), flags: Vec::new(), env: Vec::new() }
+        Builder {
+            nodes: 3,
+            memory: "256MiB".into(),
+            flags: Vec::new(),
+            env: Vec::new(),
+            parent: std::env::temp_dir(),
+        }
     }
 
     pub fn start(nodes: usize) -> Self {
@@ -199,10 +220,12 @@ impl Cluster {
     }
 
     /// Rows come as TSV (see [`Reply::rows`]), and triples as N-Triples.
+    pub fn tsv_request(&self, id: NodeId, text: &str) -> Request {
+        self.query_request(id, text).header("Accept", "text/tab-separated-values, application/n-triples")
+    }
+
     pub fn query(&self, id: NodeId, text: &str) -> Reply {
-        self.query_request(id, text)
-            .header("Accept", "text/tab-separated-values, application/n-triples")
-            .send()
+        self.tsv_request(id, text).send()
     }
 
     /// The rows of a query that must succeed.

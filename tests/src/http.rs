@@ -1,5 +1,7 @@
 //! One HTTP exchange. Each has a connection of its own, so none is left over from a node that was killed.
 
+use std::time::Duration;
+
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use ureq::http;
 
@@ -7,11 +9,14 @@ use crate::{PATIENCE, wait_until};
 
 /// The lowest limit of admission: that of an overload, halved while memory is short.
 const REFUSED_WAIT_MS_MIN: u64 = 125;
+/// The default `query_time_max`.
+const TIMEOUT_MAX: Duration = Duration::from_secs(600);
 
 pub struct Request {
     head: http::request::Builder,
     url: String,
     body: Vec<u8>,
+    patience: Duration,
 }
 
 #[derive(Debug, Clone)]
@@ -24,7 +29,12 @@ pub struct Reply {
 
 impl Request {
     pub fn new(method: &str, url: impl Into<String>) -> Self {
-        Self { head: http::Request::builder().method(method), url: url.into(), body: Vec::new() }
+        Self {
+            head: http::Request::builder().method(method),
+            url: url.into(),
+            body: Vec::new(),
+            patience: PATIENCE,
+        }
     }
 
     /// Adds to the URL, percent-encoded.
@@ -47,6 +57,15 @@ impl Request {
         Self { body, ..self }
     }
 
+    /// Allows all the time that a node gives. It is for a query that computes for seconds, in a test that is not about
+    /// time: long work gives way to other programs, so on busy cores it takes tens of times as long.
+    pub fn unhurried(self) -> Self {
+        Self {
+            patience: TIMEOUT_MAX + PATIENCE,
+            ..self.parameter("timeout", &TIMEOUT_MAX.as_secs().to_string())
+        }
+    }
+
     /// Sends what `make` gives, and again only if it was not admitted for want of a core, which other tests may be using.
     pub fn send_until_admitted(make: impl Fn() -> Self) -> Reply {
         let mut reply = None;
@@ -64,7 +83,7 @@ impl Request {
 
     pub fn send(self) -> Reply {
         let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
-        let agent: ureq::Agent = config.timeout_global(Some(PATIENCE)).build().into();
+        let agent: ureq::Agent = config.timeout_global(Some(self.patience)).build().into();
         let exchange = || {
             let (head, mut body) = agent.run(self.head.uri(self.url).body(self.body)?)?.into_parts();
             let body = body.with_config().limit(u64::MAX).read_to_vec()?;

@@ -79,7 +79,7 @@ fn groups_that_grow_within_one_batch_stay_within_the_budget_to_the_end() {
     let cluster = Cluster::builder().nodes(1).memory("128MiB").start();
     insert_numbers(&cluster, 500);
     let query = "SELECT ?s (GROUP_CONCAT(?v) AS ?all) { ?s <v> ?v . ?a <v> ?b . ?c <v> ?d } GROUP BY ?s";
-    let reply = cluster.query_request(1, query).parameter("timeout", "600").send();
+    let reply = cluster.query_request(1, query).unhurried().send();
     assert!(cluster.peak_mib(1) < 128, "{} MiB", cluster.peak_mib(1));
     assert_eq!(reply.status, 200);
     let text_bytes: usize = (0..500).map(|n| 250_000 * (n.to_string().len() + 1) - 1).sum();
@@ -187,7 +187,8 @@ fn assert_copies_are_counted(builder: Builder, query: &str, status: u16) {
     for (subject, letter) in [("a", "x"), ("b", "y")] {
         cluster.update(1, &format!("INSERT DATA {{ <{subject}> <text> '{}' }}", letter.repeat(500_000))).ok();
     }
-    let reply = cluster.query(1, &query.replace("<self>", &format!("<{}/sparql>", cluster.url(1))));
+    let query = query.replace("<self>", &format!("<{}/sparql>", cluster.url(1)));
+    let reply = cluster.tsv_request(1, &query).unhurried().send();
     assert!(cluster.peak_mib(1) < 128, "{} MiB", cluster.peak_mib(1));
     assert_eq!(reply.status, status, "{}", reply.text());
 }

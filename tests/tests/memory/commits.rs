@@ -53,7 +53,7 @@ fn drops_are_refused_once_they_fill_their_share_of_memory_but_a_few_still_get_th
 
 #[test]
 fn drops_are_taken_again_once_the_old_ones_are_forgotten() {
-    let builder = Cluster::builder().nodes(1).flag("--shards=8").memory("128MiB");
+    let builder = Cluster::builder().nodes(1).flag("--shards=8").memory("128MiB").with_files_in_memory();
     let cluster =
         builder.set("history", "5s").set("query_time_max", "5s").set("flush_interval", "1s").start();
     add_graphs(&cluster, 4_000);
@@ -65,7 +65,7 @@ fn drops_are_taken_again_once_the_old_ones_are_forgotten() {
 
 #[test]
 fn drops_that_fill_their_share_of_memory_do_not_shorten_the_history() {
-    let builder = Cluster::builder().nodes(1).flag("--shards=8").memory("128MiB");
+    let builder = Cluster::builder().nodes(1).flag("--shards=8").memory("128MiB").with_files_in_memory();
     let cluster = builder.set("query_time_max", "5s").set("review_interval", "200ms").start();
     add_graphs(&cluster, 4_000);
     let mistake = cluster.update(1, "DROP GRAPH <urn:g3000>").ok().commit();
