@@ -313,8 +313,15 @@ impl Cluster {
         self.end(&[id], Signal::TERM);
     }
 
+    /// Returns once every thread has stopped, which on busy cores is well after the signal.
     pub fn pause(&self, id: NodeId) {
         self.signal(id, Signal::STOP);
+        let threads = format!("/proc/{}/task", self.pid(id).unwrap());
+        let runs = |status: String| !status.contains("State:\tT");
+        wait_until("the node has stopped", || {
+            let statuses = std::fs::read_dir(&threads).unwrap().flatten().map(|it| it.path().join("status"));
+            !statuses.flat_map(std::fs::read_to_string).any(runs)
+        });
     }
 
     pub fn resume(&self, id: NodeId) {
