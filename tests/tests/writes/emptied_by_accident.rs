@@ -298,6 +298,27 @@ fn a_source_may_be_empty_if_nothing_has_gone_wrong() {
 }
 
 #[test]
+fn accidents_are_refused_however_they_are_spelt_and_their_sound_twins_commit() {
+    let words = [
+        ("REFILL", "CLEAR GRAPH :g ; FILL"),
+        ("DRAIN", "DELETE { ?s ?p ?o } FILL WHERE { ?s ?p ?o }"),
+        ("FILL", "INSERT { GRAPH :g { ?s ?p ?o } }"),
+        ("REWRITE", "DELETE { ?s ?p ?o } INSERT { ?s ?p ?n } WHERE { ?s ?p ?o BIND(?o + 10 AS ?n) }"),
+        ("FAIL", "LOAD SILENT :missing INTO GRAPH"),
+        (
+            "TRIM",
+            "WITH :g DELETE { ?s ?p ?o } WHERE { ?s ?p ?o FILTER NOT EXISTS { GRAPH :typo { ?s ?p ?o } } }",
+        ),
+    ];
+    let table = include_str!("missing_sources.txt").to_owned();
+    let table = words.iter().fold(table, |table, (word, text)| table.replace(word, text));
+    let rows = table.lines().filter(|line| !line.is_empty() && !line.starts_with('#'));
+    assert_outcomes(&Vec::from_iter(
+        rows.map(|row| (&row[6..], row[..3].parse().unwrap(), row[4..5].parse().unwrap())),
+    ));
+}
+
+#[test]
 fn an_update_with_a_hole_of_zero_bytes_changes_nothing() {
     let cluster = Cluster::start(1);
     let insert = |text: String| cluster.update(1, &format!("INSERT DATA {{ <urn:s> <urn:p> '{text}' }}"));

@@ -15,10 +15,9 @@ use tokio::time::Instant;
 
 use super::changes::{Allowance, Changes};
 use super::filling::{self, Fill, Filled, Filling};
-use super::staging::{self, Missing, Source, Trail};
+use super::staging::{self, Trail};
 use super::template::{self, Templates};
 use super::view::View;
-use super::whole_graphs::WholeGraphs;
 use super::{
     Existence, GraphDigest, UpdateRequest, Updated, graph_name, reads, rights, spooled, transfer, union,
 };
@@ -142,8 +141,12 @@ async fn run_operation(
     cancel: &CancelOnDrop,
 ) -> Result<usize> {
     let operation = &request.update.operations[index];
-    if let Operation::Clear { graph: target, .. } | Operation::Drop { graph: target, .. } = operation {
-        seen.trail.note(vec![target.clone()], Vec::new());
+    match operation {
+        Operation::Clear { graph, .. } | Operation::Drop { graph, .. } => seen.trail.note_clear(graph),
+        Operation::DeleteData { data } if request.update.operations.len() > 1 => {
+            seen.trail.note_deletes(data)
+        }
+        _ => {}
     }
     match operation {
         Operation::InsertData { data } if data.len() <= INLINE_QUADS_MAX => {
@@ -181,8 +184,7 @@ async fn run_operation(
                      why, or leave out the LOAD to go on without it"
                 )));
             }
-            let missing = Source::Missing(Missing::Document(source.clone()));
-            seen.trail.note(Vec::new(), vec![(missing, destination.clone())]);
+            seen.trail.note_failed_load(source, destination);
         }
         Operation::Transfer { from, to, .. } if from == to => {
             if is_emptied(node, request, to, changes, seen).await?
@@ -242,8 +244,8 @@ async fn run_operation(
         Operation::DeleteInsert { delete, insert, using, pattern, base_iri } => {
             // A lone insert replaces nothing.
             if request.update.operations.len() > 1 || !delete.is_empty() {
-                let whole = WholeGraphs::read_by(pattern, using.as_deref());
-                Box::pin(staging::follow(node, request, index, &whole, (delete, insert), changes, seen))
+                let clause = (&**pattern, using.as_deref());
+                Box::pin(staging::follow(node, request, index, clause, (delete, insert), changes, seen))
                     .await?;
             }
             let templates = Templates::new(delete, insert, reads::calls_service(pattern));
@@ -483,6 +485,22 @@ async fn had_named_graph(
     had_solution(node, request, &GraphPattern::Graph { name, inner }, changes, seen).await
 }
 
+/// Whether a named graph that had triples has none now, after all were cleared. If spooled changes hide that, it may.
+pub(super) async fn loses_named_graph(
+    node: &Arc<Node>,
+    request: &UpdateRequest,
+    changes: &mut Changes,
+    seen: &mut Seen,
+) -> Result<bool> {
+    let refilled = FxHashSet::from_iter(changes.inserts.iter().map(|quad| quad.graph));
+    let (name, inner) = (Variable::new_unchecked("g"), Box::new(any_triple_of(&GraphName::DefaultGraph)));
+    let pattern = GraphPattern::Graph { name: name.clone().into(), inner };
+    let view = read_unchanged(node, request, &pattern, changes, seen).await?;
+    let solutions = view.select(&pattern, &[name], true, Some(refilled.len() + 1)).await?;
+    let names = solutions.batches().iter().flat_map(|batch| (0..batch.rows).flat_map(|row| batch.row(row)));
+    Ok(names.flatten().any(|name| !refilled.contains(&changes.terms.id(name))))
+}
+
 /// Whether `graph` has triples without the `changes`. One that the client cannot read is guarded as if it had.
 pub(super) async fn may_have_had_triples(
     node: &Arc<Node>,
@@ -503,10 +521,22 @@ async fn had_solution(
     changes: &mut Changes,
     seen: &mut Seen,
 ) -> Result<bool> {
+    let view = read_unchanged(node, request, pattern, changes, seen).await?;
+    Ok(view.select(pattern, &[], false, Some(1)).await?.rows() > 0)
+}
+
+/// As [`read`], without the `changes`.
+async fn read_unchanged<'a>(
+    node: &'a Arc<Node>,
+    request: &'a UpdateRequest,
+    pattern: &GraphPattern,
+    changes: &mut Changes,
+    seen: &mut Seen,
+) -> Result<View<'a>> {
     let view = View::unchanged(node, request, node.permitted_snapshot(request.deadline).await?);
     seen.snapshot.get_or_insert(view.commit());
     seen.patterns.extend(reads::reads_of(pattern, None).iter().map(|read| changes.pattern(read)));
-    Ok(view.select(pattern, &[], false, Some(1)).await?.rows() > 0)
+    Ok(view)
 }
 
 fn is_small(operation: &Operation) -> bool {

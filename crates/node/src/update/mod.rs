@@ -14,6 +14,7 @@ mod attempt;
 mod changes;
 mod existence;
 mod filling;
+mod flows;
 mod precondition;
 mod reads;
 mod rights;

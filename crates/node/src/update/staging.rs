@@ -9,83 +9,126 @@ use std::sync::Arc;
 use hexad_model::{Error, Result};
 use hexad_sparql::Transfer;
 use rustc_hash::{FxHashMap, FxHashSet};
-use spargebra::algebra::GraphTarget;
-use spargebra::term::{GraphName, GroundQuadPattern, NamedNode, QuadPattern};
+use spargebra::algebra::{GraphPattern, GraphTarget, QueryDataset};
+use spargebra::term::{GraphName, GroundQuad, GroundQuadPattern, NamedNode, QuadPattern};
 
-use super::attempt::{Seen, any_triple_of, has_solution, is_emptied, may_have_had_triples, read};
+use super::attempt::{
+    Seen, any_triple_of, has_solution, is_emptied, loses_named_graph, may_have_had_triples, read,
+};
 use super::changes::Changes;
 use super::transfer::target_of;
 use super::whole_graphs::{GraphCopy, WholeGraphs};
-use super::{UpdateRequest, graph_name, reads, template, transfer};
+use super::{UpdateRequest, flows, graph_name, reads, template, transfer};
 use crate::Node;
-
-/// What a graph was to be filled from.
-pub(super) enum Source {
-    Graph(GraphName),
-    /// A graph that may rightly have no triple, and has none.
-    Empty(GraphName),
-    /// A graph from which triples are selected or computed. Only a failed `LOAD` is followed through that.
-    Selected(GraphName),
-    Missing(Missing),
-}
-
-pub(super) enum Missing {
-    Graph(GraphName),
-    /// It is never merely empty, so it is followed through lasting graphs too.
-    Document(NamedNode),
-}
 
 /// What the operations so far have done to whole graphs.
 #[derive(Default)]
 pub(super) struct Trail {
     /// From the first one with a missing source on.
     steps: Vec<Step>,
+    has_failed_load: bool,
     cleared: FxHashSet<GraphTarget>,
-    /// What the templates of `DELETE` name.
+    /// What a `DELETE` names, unless it rewrites that graph in place.
     reduced: FxHashSet<GraphTarget>,
-    /// What the templates of `INSERT` name, until it is cleared. Such a name is not mistyped.
-    filled: FxHashSet<GraphTarget>,
-    /// The graphs that had lost all their triples when they were filled. A large copy hides that afterwards.
-    emptied: FxHashSet<GraphName>,
+    /// The second graph has lost whatever the first does not have.
+    trimmed: FxHashSet<(GraphName, GraphTarget)>,
+    /// What an `INSERT` was to fill from elsewhere, until it is cleared. Such a name is not mistyped.
+    expected: FxHashSet<GraphTarget>,
+    /// The graphs that have drawn on another, until they are cleared.
+    supplied: FxHashSet<GraphTarget>,
 }
 
 /// One operation, which reads its sources, then clears, and then fills.
 struct Step {
     cleared: Vec<GraphTarget>,
-    filled: Vec<(Source, GraphName)>,
+    fills: Vec<(Source, GraphName, Destination)>,
 }
 
-/// Why a graph is incomplete.
+/// What a graph was to be filled from.
+enum Source {
+    FailedLoad(NamedNode),
+    Copy(GraphName, Content),
+    /// Triples are selected or computed. Only a failed `LOAD` is followed through that.
+    Selection(GraphName, Content),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Content {
+    Triples,
+    RightlyEmpty,
+    Missing,
+}
+
+/// What had become of a graph's own triples by the time it was to be filled.
 #[derive(Clone, Copy)]
-struct Lack<'a> {
-    missing: &'a Missing,
-    is_passed_on: bool,
+enum Destination {
+    Intact,
+    Reduced,
+    /// Deletes that select triples have happened to find all.
+    Emptied,
+    Cleared,
+}
+
+#[derive(Clone, Copy)]
+enum Missing<'a> {
+    Graph(&'a GraphName),
+    /// It is never merely empty, so it is followed through lasting graphs too.
+    Document(&'a NamedNode),
+}
+
+/// Whether an incomplete source has taken the place of a graph's own triples.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Replaces {
+    No,
+    /// They were deleted afterwards.
+    IfOnlyNewTriplesStay,
+    IfEmptied,
+    Yes,
 }
 
 impl Trail {
-    pub fn note(&mut self, cleared: Vec<GraphTarget>, filled: Vec<(Source, GraphName)>) {
-        self.cleared.extend(cleared.iter().cloned());
-        for target in &cleared {
-            match target {
-                GraphTarget::AllGraphs => self.filled.clear(),
-                GraphTarget::NamedGraphs => self.filled.retain(|it| *it == GraphTarget::DefaultGraph),
-                GraphTarget::DefaultGraph | GraphTarget::NamedNode(_) => _ = self.filled.remove(target),
-            }
-        }
-        if self.has_missing_source() || filled.iter().any(|(source, _)| matches!(source, Source::Missing(_)))
-        {
-            self.steps.push(Step { cleared, filled });
-        }
+    pub fn note_clear(&mut self, target: &GraphTarget) {
+        self.note(Step { cleared: vec![target.clone()], fills: Vec::new() });
+    }
+
+    pub fn note_deletes(&mut self, data: &[GroundQuad]) {
+        let graphs = FxHashSet::from_iter(data.iter().map(|quad| &quad.graph_name));
+        self.reduced.extend(graphs.into_iter().map(|graph| graph.clone().into()));
+    }
+
+    /// The `destination` has not been emptied, or the update would have failed already.
+    pub fn note_failed_load(&mut self, document: &NamedNode, destination: &GraphName) {
+        self.has_failed_load = true;
+        let fill = (Source::FailedLoad(document.clone()), destination.clone(), Destination::Intact);
+        self.note(Step { cleared: Vec::new(), fills: vec![fill] });
     }
 
     pub fn has_missing_source(&self) -> bool {
         !self.steps.is_empty()
     }
 
-    fn source_without_triples(&self, graph: GraphName) -> Source {
-        match self.filled.contains(&graph.clone().into()) {
-            true => Source::Empty(graph),
-            false => Source::Missing(Missing::Graph(graph)),
+    fn note(&mut self, step: Step) {
+        self.cleared.extend(step.cleared.iter().cloned());
+        for target in &step.cleared {
+            for graphs in [&mut self.expected, &mut self.supplied] {
+                match target {
+                    GraphTarget::AllGraphs => graphs.clear(),
+                    GraphTarget::NamedGraphs => graphs.retain(|it| *it == GraphTarget::DefaultGraph),
+                    GraphTarget::DefaultGraph | GraphTarget::NamedNode(_) => _ = graphs.remove(target),
+                }
+            }
+        }
+        let is_missing =
+            |source: &Source| matches!(source, Source::FailedLoad(_) | Source::Copy(_, Content::Missing));
+        if self.has_missing_source() || step.fills.iter().any(|(source, ..)| is_missing(source)) {
+            self.steps.push(step);
+        }
+    }
+
+    fn content_without_triples(&self, graph: &GraphName) -> Content {
+        match self.expected.contains(&graph.clone().into()) {
+            true => Content::RightlyEmpty,
+            false => Content::Missing,
         }
     }
 }
@@ -95,56 +138,69 @@ pub(super) async fn follow(
     node: &Arc<Node>,
     request: &UpdateRequest,
     index: usize,
-    whole: &WholeGraphs<'_>,
+    (clause, using): (&GraphPattern, Option<&QueryDataset>),
     (delete, insert): (&[GroundQuadPattern], &[QuadPattern]),
     changes: &mut Changes,
     seen: &mut Seen,
 ) -> Result<()> {
-    let (cleared, mut filled) = (whole.cleared_by(delete), Vec::new());
-    for GraphCopy { from, to, is_excluded, may_be_empty } in whole.copied_by(insert) {
+    let whole = WholeGraphs::read_by(clause, using);
+    let copies = whole.copied_by(insert);
+    if request.update.operations.len() == 1 && copies.is_empty() {
+        return Ok(());
+    }
+    let (mut cleared, flows) = (whole.cleared_by(delete), flows::flows_of(insert, clause, using));
+    let (mut sources, mut supplied) = (Vec::new(), Vec::new());
+    for GraphCopy { from, to, is_excluded, may_be_empty } in copies {
         // The default graph is drained into one that has had another source.
         let is_inbox = from == GraphName::DefaultGraph
             && cleared.contains(&GraphTarget::DefaultGraph)
-            && seen.trail.filled.contains(&to.clone().into());
-        let source = if transfer::is_step(&request.update.operations, index)
-            || !is_excluded && has_solution(node, request, &any_triple_of(&from), changes, seen).await?
+            && seen.trail.supplied.contains(&to.clone().into());
+        let content = if transfer::is_step(&request.update.operations, index)
+            || !is_excluded && may_have_triples(node, request, &from, changes, seen).await?
         {
-            Source::Graph(from)
+            Content::Triples
         } else if may_be_empty || is_inbox {
-            Source::Empty(from)
+            Content::RightlyEmpty
         } else if is_excluded {
-            Source::Missing(Missing::Graph(from))
+            Content::Missing
         } else {
-            seen.trail.source_without_triples(from)
+            seen.trail.content_without_triples(&from)
         };
-        filled.push((source, to));
+        sources.push((Source::Copy(from, content), to));
     }
-    if seen.trail.has_missing_source() {
-        filled.extend(whole.selected_by(insert).into_iter().map(|(from, to)| (Source::Selected(from), to)));
-        let destinations = FxHashSet::from_iter(filled.iter().map(|(_, to)| to));
-        for to in destinations {
-            let may_be_emptied = match can_examine(request, to, changes) {
-                true => is_emptied(node, request, to, changes, seen).await?,
-                false => any_covers(&seen.trail.reduced, to),
-            };
-            seen.trail.emptied.extend(may_be_emptied.then(|| to.clone()));
+    for flow in flows.iter().filter(|flow| !flow.is_optional && flow.from != flow.to) {
+        supplied.extend((!flow.is_note).then(|| flow.to.clone()));
+        if let (true, Some(from), Some(to)) =
+            (seen.trail.has_failed_load, name_of(&flow.from), name_of(&flow.to))
+        {
+            let has_triples = may_have_triples(node, request, &from, changes, seen).await?;
+            let content = if has_triples { Content::Triples } else { Content::RightlyEmpty };
+            sources.push((Source::Selection(from, content), to));
         }
     }
-    // A graph that is rewritten in place is replaced, but lacks what it lacked before.
+
+    // A graph that is refilled from its own triples has not lost them.
+    cleared.retain(|target| !flows.iter().any(|flow| flow.is_whole && flow.stays_in(target)));
+    let is_removal = |target: &GraphTarget| !flows.iter().any(|flow| !flow.is_note && flow.stays_in(target));
+    seen.trail.cleared.extend(cleared.iter().cloned());
+    seen.trail.reduced.extend(delete.iter().map(|quad| target_of(&quad.graph_name)).filter(is_removal));
+    seen.trail.trimmed.extend(whole.trimmed_by(delete));
+    let mut fills = Vec::new();
+    for (source, to) in sources {
+        let destination = destination(node, request, &to, changes, seen).await?;
+        fills.push((source, to, destination));
+    }
+
+    // A graph that may get some of its triples back still lacks what it lacked.
     let targets = FxHashSet::from_iter(insert.iter().map(|quad| target_of(&quad.graph_name)));
-    let (rewritten, cleared): (Vec<_>, Vec<_>) = cleared.into_iter().partition(|it| match it {
-        GraphTarget::DefaultGraph => targets.contains(it),
-        GraphTarget::NamedNode(iri) => any_covers(&targets, &iri.clone().into()),
-        GraphTarget::NamedGraphs | GraphTarget::AllGraphs => !targets.is_empty(),
-    });
-    seen.trail.note(cleared, filled);
-    seen.trail.cleared.extend(rewritten);
-    seen.trail.reduced.extend(delete.iter().map(|quad| target_of(&quad.graph_name)));
-    seen.trail.filled.extend(targets);
+    cleared.retain(|it| name_of(it).map_or(targets.is_empty(), |graph| !any_covers(&targets, &graph)));
+    seen.trail.note(Step { cleared, fills });
+    seen.trail.supplied.extend(supplied);
+    seen.trail.expected.extend(targets.difference(&flows::needed_by(clause, using)).cloned());
     Ok(())
 }
 
-/// Adds a transfer to the trail that is skipped, since `from` has no triple.
+/// Adds a transfer to the trail that is skipped, since `from` has no triple. `to` has not been emptied.
 pub(super) async fn follow_skipped(
     node: &Arc<Node>,
     request: &UpdateRequest,
@@ -158,10 +214,85 @@ pub(super) async fn follow_skipped(
     let stays_whole = kind != Transfer::Add
         && (!can_examine(request, to, changes)
             || has_solution(node, request, &any_triple_of(to), changes, seen).await?);
-    let filled = (!stays_whole).then(|| (seen.trail.source_without_triples(from.clone()), to.clone()));
-    let moved = (kind == Transfer::Move).then(|| from.clone().into());
-    seen.trail.note(Vec::from_iter(moved), Vec::from_iter(filled));
+    let source = Source::Copy(from.clone(), seen.trail.content_without_triples(from));
+    let fills = Vec::from_iter((!stays_whole).then(|| (source, to.clone(), Destination::Intact)));
+    let cleared = Vec::from_iter((kind == Transfer::Move).then(|| from.clone().into()));
+    seen.trail.note(Step { cleared, fills });
     Ok(())
+}
+
+/// This is asked before `graph` is filled, since a large copy hides it afterwards.
+async fn destination(
+    node: &Arc<Node>,
+    request: &UpdateRequest,
+    graph: &GraphName,
+    changes: &mut Changes,
+    seen: &mut Seen,
+) -> Result<Destination> {
+    Ok(if is_cleared(request, graph, changes, seen) {
+        Destination::Cleared
+    } else if !any_covers(&seen.trail.reduced, graph) {
+        Destination::Intact
+    } else if seen.trail.has_missing_source()
+        && (!can_examine(request, graph, changes) || is_emptied(node, request, graph, changes, seen).await?)
+    {
+        Destination::Emptied
+    } else {
+        Destination::Reduced
+    })
+}
+
+/// The graphs that are incomplete after the `steps`, and why.
+async fn lacks_after<'a>(
+    steps: &'a [Step],
+    node: &Arc<Node>,
+    request: &UpdateRequest,
+    changes: &mut Changes,
+    seen: &mut Seen,
+) -> Result<FxHashMap<&'a GraphName, (Missing<'a>, Replaces)>> {
+    let mut lacks = FxHashMap::<&GraphName, (Missing<'_>, Replaces)>::default();
+    for Step { cleared, fills } in steps {
+        let mut arriving = Vec::new();
+        for (source, to, destination) in fills {
+            let (from, content, is_copy) = match source {
+                Source::FailedLoad(document) => {
+                    arriving.push((to, Missing::Document(document), Replaces::No));
+                    continue;
+                }
+                Source::Copy(from, content) => (from, *content, true),
+                Source::Selection(from, content) => (from, *content, false),
+            };
+            let inherited = match (lacks.get(from).map(|&(missing, _)| missing), is_copy) {
+                (None, _) | (Some(Missing::Graph(_)), false) => None,
+                (missing @ Some(Missing::Document(_)), true) => missing,
+                (Some(missing), _) => {
+                    is_staging(node, request, from, changes, seen).await?.then_some(missing)
+                }
+            };
+            let own = (content == Content::Missing).then_some(Missing::Graph(from));
+            let Some(missing) = inherited.or(own) else { continue };
+            let replaces = match (destination, missing, content == Content::Triples) {
+                _ if seen.trail.trimmed.contains(&(from.clone(), to.clone().into())) => Replaces::Yes,
+                (Destination::Cleared, ..) => Replaces::Yes,
+                // A queue whose items all happen to be deleted is not replaced by its empty inbox.
+                (_, Missing::Graph(_), false) | (Destination::Intact, _, false) => Replaces::No,
+                (Destination::Emptied, ..) => Replaces::Yes,
+                (Destination::Reduced, ..) => Replaces::IfEmptied,
+                (Destination::Intact, ..) => Replaces::IfOnlyNewTriplesStay,
+            };
+            arriving.push((to, missing, replaces));
+        }
+        for target in cleared {
+            lacks.retain(|graph, _| !covers(target, graph));
+        }
+        for (to, missing, replaces) in arriving {
+            let known = lacks.entry(to).or_insert((missing, replaces));
+            let worse = if let Missing::Document(_) = missing { missing } else { known.0 };
+            *known = (worse, known.1.max(replaces));
+        }
+        tokio::task::consume_budget().await;
+    }
+    Ok(lacks)
 }
 
 /// Uses the trail up, and fails if a missing source would cost a graph a triple. Each step takes a few queries at most.
@@ -172,50 +303,18 @@ pub(super) async fn refuse_loss(
     seen: &mut Seen,
 ) -> Result<()> {
     let steps = std::mem::take(&mut seen.trail.steps);
-    let mut lacks = FxHashMap::<&GraphName, Lack<'_>>::default();
-    for Step { cleared, filled } in &steps {
-        let mut arriving = Vec::new();
-        for (source, to) in filled {
-            match source {
-                Source::Missing(missing) => arriving.push((to, Lack { missing, is_passed_on: false })),
-                Source::Graph(from) | Source::Empty(from) => {
-                    if let Some(&Lack { missing, is_passed_on: _ }) = lacks.get(from)
-                        && (matches!(missing, Missing::Document(_))
-                            || is_staging(node, request, from, changes, seen).await?)
-                    {
-                        arriving
-                            .push((to, Lack { missing, is_passed_on: matches!(source, Source::Graph(_)) }));
-                    }
-                }
-                Source::Selected(from) => {
-                    if let Some(&Lack { missing: missing @ Missing::Document(_), is_passed_on: _ }) =
-                        lacks.get(from)
-                        && is_staging(node, request, from, changes, seen).await?
-                    {
-                        arriving.push((to, Lack { missing, is_passed_on: true }));
-                    }
-                }
+    for (graph, (missing, replaces)) in lacks_after(&steps, node, request, changes, seen).await? {
+        let is_replaced = match replaces {
+            Replaces::No => false,
+            Replaces::Yes => true,
+            Replaces::IfEmptied | Replaces::IfOnlyNewTriplesStay => {
+                any_covers(&seen.trail.reduced, graph)
+                    && can_examine(request, graph, changes)
+                    && is_emptied(node, request, graph, changes, seen).await?
+                    && (replaces == Replaces::IfEmptied
+                        || may_have_triples(node, request, graph, changes, seen).await?)
             }
-        }
-        for target in cleared {
-            lacks.retain(|graph, _| !covers(target, graph));
-        }
-        for (to, lack) in arriving {
-            let known = lacks.entry(to).or_insert(lack);
-            known.is_passed_on |= lack.is_passed_on;
-            if let Missing::Document(_) = lack.missing {
-                known.missing = lack.missing;
-            }
-        }
-        tokio::task::consume_budget().await;
-    }
-    for (graph, Lack { missing, is_passed_on }) in lacks {
-        // A queue whose items all happen to be deleted is not replaced by its empty inbox.
-        let is_replaced = is_cleared(request, graph, changes, seen)
-            || is_passed_on
-                && (seen.trail.emptied.contains(graph)
-                    || can_examine(request, graph, changes)
-                        && is_emptied(node, request, graph, changes, seen).await?);
+        };
         if is_replaced && may_lose_triple(node, request, graph, changes, seen).await? {
             let (source, advice) = match missing {
                 Missing::Graph(source) => {
@@ -230,11 +329,51 @@ pub(super) async fn refuse_loss(
                  out to go on without it"
             )));
         }
+        if let Missing::Document(document) = missing
+            && loses_graph_cleared_with(node, request, graph, changes, seen).await?
+        {
+            return Err(Error::Invalid(format!(
+                "this update has emptied other graphs along with {graph}, and {document} cannot be loaded in their \
+                 place; leave out SILENT to see why, or leave out the LOAD to go on without it"
+            )));
+        }
     }
     Ok(())
 }
 
-/// Whether `graph`, which has been emptied, lacks any triple that it had. If that cannot be seen, it may.
+/// Whether `graph` was cleared as one of all graphs, or all named ones, and another of those has gone for good.
+async fn loses_graph_cleared_with(
+    node: &Arc<Node>,
+    request: &UpdateRequest,
+    graph: &GraphName,
+    changes: &mut Changes,
+    seen: &mut Seen,
+) -> Result<bool> {
+    let [all, named] = [GraphTarget::AllGraphs, GraphTarget::NamedGraphs]
+        .map(|target| covers(&target, graph) && seen.trail.cleared.contains(&target));
+    let default = &GraphName::DefaultGraph;
+    Ok((all || named) && loses_named_graph(node, request, changes, seen).await?
+        || all
+            && request.rights.read.allows_default()
+            && may_have_had_triples(node, request, default, changes, seen).await?
+            && !may_have_triples(node, request, default, changes, seen).await?)
+}
+
+/// Whether the client would find a triple in `graph` now. If spooled changes hide that, it may.
+async fn may_have_triples(
+    node: &Arc<Node>,
+    request: &UpdateRequest,
+    graph: &GraphName,
+    changes: &mut Changes,
+    seen: &mut Seen,
+) -> Result<bool> {
+    match can_examine(request, graph, changes) {
+        true => has_solution(node, request, &any_triple_of(graph), changes, seen).await,
+        false => Ok(request.rights.read.allows(graph_name(graph))),
+    }
+}
+
+/// Whether `graph` lacks any triple that it had. If that cannot be seen, it may.
 pub(super) async fn may_lose_triple(
     node: &Arc<Node>,
     request: &UpdateRequest,
@@ -246,10 +385,10 @@ pub(super) async fn may_lose_triple(
     if !had_triples || !can_examine(request, graph, changes) {
         return Ok(had_triples);
     }
-    // It has lost one if it would be larger without the removals. All that it has now are among the inserts.
-    let (pattern, limit) = (any_triple_of(graph), Some(changes.inserts.len() + 1));
+    // It has lost one if it would be larger without the removals.
+    let pattern = any_triple_of(graph);
     let view = read(node, request, &pattern, changes, seen).await?;
-    let size = view.probing().select(&pattern, &[], false, limit).await?.rows();
+    let size = view.probing().select(&pattern, &[], false, None).await?.rows();
     drop(view);
     let removals = (std::mem::take(&mut changes.clears), std::mem::take(&mut changes.deletes));
     let view = read(node, request, &pattern, changes, seen).await;
@@ -279,6 +418,14 @@ fn can_examine(request: &UpdateRequest, graph: &GraphName, changes: &mut Changes
     let reads = reads::reads_of(&any_triple_of(graph), None);
     let patterns = Vec::from_iter(reads.iter().map(|read| changes.pattern(read)));
     request.rights.read.allows(graph_name(graph)) && changes.spooled.check_unseen(&patterns, true).is_ok()
+}
+
+fn name_of(target: &GraphTarget) -> Option<GraphName> {
+    match target {
+        GraphTarget::NamedNode(iri) => Some(iri.clone().into()),
+        GraphTarget::DefaultGraph => Some(GraphName::DefaultGraph),
+        GraphTarget::NamedGraphs | GraphTarget::AllGraphs => None,
+    }
 }
 
 fn any_covers(targets: &FxHashSet<GraphTarget>, graph: &GraphName) -> bool {

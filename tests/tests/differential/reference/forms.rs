@@ -10,7 +10,7 @@ use spargebra::term::{self, GraphNamePattern, NamedNodePattern, TermPattern, Tri
 use spargebra::{GraphUpdateOperation as Operation, Query, Update};
 
 use super::modifiers::Selection;
-use super::staging::{Step, Trail};
+use super::staging::{Step, Trail, draws_on};
 use super::{Place, Reference, Result};
 use crate::departures::Departure;
 
@@ -141,16 +141,22 @@ pub fn fails_to_refill(update: &Update, store: &Dataset, original: &Dataset, tra
                 if is_missing && kept.graph(&to).is_empty() && original.graph(&to).iter().any(is_at_stake) {
                     return true;
                 }
-                steps.extend((!is_itself).then_some(Step::Added { from, to, is_missing }));
+                let was_emptied = kept.graph(&to).is_empty();
+                steps.extend((!is_itself).then_some(Step::Added { from, to, is_missing, was_emptied }));
                 is_skipped = is_missing;
             }
         }
-        if let (Operation::DeleteInsert { insert, .. }, false) = (operation, is_skipped) {
-            steps.extend(insert.iter().filter_map(|quad| match &quad.graph_name {
-                GraphNamePattern::NamedNode(iri) => Some(Step::Filled(iri.clone().into())),
-                GraphNamePattern::DefaultGraph => Some(Step::Filled(GraphName::DefaultGraph)),
+        if let (Operation::DeleteInsert { insert, using, pattern, .. }, false) = (operation, is_skipped) {
+            let targets = insert.iter().filter_map(|quad| match &quad.graph_name {
+                GraphNamePattern::NamedNode(iri) => Some(iri.clone().into()),
+                GraphNamePattern::DefaultGraph => Some(GraphName::DefaultGraph),
                 GraphNamePattern::Variable(_) => None,
-            }));
+            });
+            let is_default = |graph: &GraphName| match using {
+                Some(dataset) => dataset.default.iter().any(|iri| *graph == iri.clone().into()),
+                None => graph.is_default_graph(),
+            };
+            steps.extend(targets.filter(|it| !draws_on(pattern, it, is_default(it))).map(Step::Filled));
         }
         let after = |operation| apply(&Update { operations: vec![operation], ..update.clone() }, &store);
         let (Ok(reduced), Ok(updated)) = (after(removal), after(operation.clone())) else { return false };

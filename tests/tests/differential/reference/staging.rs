@@ -1,7 +1,7 @@
 //! hexad refuses an update in which a missing source costs a graph a triple by way of staging graphs.
 
 use oxrdf::{Dataset, GraphName};
-use spargebra::algebra::GraphTarget;
+use spargebra::algebra::{GraphPattern, GraphTarget};
 
 /// What the operations of one request have done so far.
 pub struct Trail {
@@ -12,12 +12,14 @@ pub struct Trail {
 
 pub(super) enum Step {
     Cleared(GraphTarget),
-    /// The template of an `INSERT` names this graph.
+    /// The template of an `INSERT` names this graph, and its clause does not draw on it.
     Filled(GraphName),
     Added {
         from: GraphName,
         to: GraphName,
         is_missing: bool,
+        /// None of the original triples of `to` was left by then.
+        was_emptied: bool,
     },
 }
 
@@ -33,6 +35,28 @@ impl Step {
     }
 }
 
+/// Whether a triple of `graph` can be a required part of a solution. `is_active` says that bare triples are sought there.
+pub(super) fn draws_on(pattern: &GraphPattern, graph: &GraphName, is_active: bool) -> bool {
+    use GraphPattern as P;
+    let within = |inner| draws_on(inner, graph, is_active);
+    match pattern {
+        P::Bgp { patterns } => is_active && !patterns.is_empty(),
+        P::Path { .. } => is_active,
+        P::Graph { name, inner } => draws_on(inner, graph, name.to_string() == graph.to_string()),
+        P::Join { left, right } | P::Union { left, right } => within(left) || within(right),
+        P::LeftJoin { left, .. } | P::Minus { left, .. } => within(left),
+        P::Filter { inner, .. }
+        | P::Extend { inner, .. }
+        | P::Group { inner, .. }
+        | P::OrderBy { inner, .. }
+        | P::Project { inner, .. }
+        | P::Distinct { inner }
+        | P::Reduced { inner }
+        | P::Slice { inner, .. } => within(inner),
+        P::Values { .. } | P::Service { .. } => false,
+    }
+}
+
 impl Trail {
     pub fn new(original: &Dataset) -> Self {
         Self { kept: original.clone(), steps: Vec::new() }
@@ -43,7 +67,7 @@ impl Trail {
         let mut lost = original.iter().filter(|&quad| !updated.contains(quad));
         lost.any(|quad| {
             self.kept.graph(quad.graph_name).is_empty()
-                && self.lacks_part(&quad.graph_name.into_owned(), self.steps.len(), original)
+                && self.lacks_part(&quad.graph_name.into_owned(), self.steps.len(), original, Some(updated))
         })
     }
 
@@ -53,16 +77,24 @@ impl Trail {
         since_clear.any(|step| matches!(step, Step::Filled(filled) if filled == graph))
     }
 
-    /// Looks back from the step `end` to the last clear of `graph`.
-    fn lacks_part(&self, graph: &GraphName, end: usize, original: &Dataset) -> bool {
+    /// Looks back from the step `end` to the last clear of `graph`. With the `updated` store, only a part counts that
+    /// was to take the place of the original triples: they had gone before it, or its own triples have outlasted them.
+    fn lacks_part(
+        &self,
+        graph: &GraphName,
+        end: usize,
+        original: &Dataset,
+        updated: Option<&Dataset>,
+    ) -> bool {
         let is_staging =
             |it: &GraphName| original.graph(it).is_empty() || self.steps.iter().any(|step| step.clears(it));
         let mut since_clear =
             self.steps[..end].iter().enumerate().rev().take_while(|(_, step)| !step.clears(graph));
         since_clear.any(|(index, step)| match step {
-            Step::Added { from, to, is_missing } if to == graph => {
-                *is_missing && !self.was_filled(from, index)
-                    || is_staging(from) && self.lacks_part(from, index, original)
+            Step::Added { from, to, is_missing, was_emptied } if to == graph => {
+                updated.is_none_or(|store| *was_emptied || !is_missing && !store.graph(to).is_empty())
+                    && (*is_missing && !self.was_filled(from, index)
+                        || is_staging(from) && self.lacks_part(from, index, original, None))
             }
             _ => false,
         })
