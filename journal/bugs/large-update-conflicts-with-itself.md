@@ -11,3 +11,6 @@
 **Test.** `tests/known_bugs/fixed/R6-large-update-conflicts-with-itself.py`.
 
 **Cost.** Such an update runs up to four times. After three conflicts of any kind, a large update stores erased text again if it names it.
+
+**A remainder,** found by that fix's independent test. An update that took over a fifth of its timeout never reached a fourth attempt. Now one also numbers every term after a conflict that leaves time for fewer than four more.
+`tests/known_bugs/alone/R6-slow-update-conflicts-with-itself.py` got a 409 after three attempts, and now commits in the second. It depends on time, so CI does not run it. The cost above now falls on such an update after one conflict.
