@@ -152,7 +152,9 @@ pub fn inspect(disk: &Disk) -> Result<LogReport> {
     // The record may have said that the last entries are committed, and here no other voter may be left to say so.
     let doubted = scan.doubted.max(if scan.note.is_last_record_cut() { entries.last } else { 0 });
     // A recovery leaves out entries that no note calls committed. It must not do that unasked on the word of a copy.
-    let is_witnessed = scan.unwitnessed().is_none() && storage::read_unwitnessed(disk)? <= scan.confirmed;
+    let confirmed = (scan.history().last_term(), scan.confirmed);
+    let is_witnessed = scan.unwitnessed().is_none()
+        && storage::read_unwitnessed(disk)?.is_none_or(|last| (last.term, last.index) <= confirmed);
     let has_log_files = disk.list(VOTER_FOLDER)?.iter().any(|name| !name.ends_with(".tmp"));
     // A voter saves its incarnation before it counts towards any quorum.
     let has_voter_files = has_log_files || disk.exists(incarnation::FILE)?;

@@ -94,20 +94,7 @@ impl Stored for CommitIndex {
 ///
 /// It is a second witness, beside the [note](super::synced). It is never synced, so damage to it is no error.
 pub(crate) fn read_commit_index(disk: &Disk) -> Result<Commit> {
-    read_commit(disk, COMMIT_INDEX_FILE)
-}
-
-/// The last entry that a start has found [unwitnessed](super::Scan::unwitnessed), or 0. It means nothing once that is committed.
-pub(crate) fn read_unwitnessed(disk: &Disk) -> Result<Commit> {
-    read_commit(disk, UNWITNESSED_FILE)
-}
-
-pub(super) fn write_unwitnessed(disk: &Disk, last: Commit) -> Result<()> {
-    disk.write_record(UNWITNESSED_FILE, &CommitIndex(last))
-}
-
-fn read_commit(disk: &Disk, path: &str) -> Result<Commit> {
-    match disk.read_record(path) {
+    match disk.read_record(COMMIT_INDEX_FILE) {
         Err(Error::Corrupt(_)) => Ok(0),
         read => Ok(read?.map_or(0, |CommitIndex(commit)| commit)),
     }
@@ -117,4 +104,24 @@ pub(super) fn write_commit_index(disk: &Disk, commit: Commit) -> Result<()> {
     let temporary = format!("{COMMIT_INDEX_FILE}.tmp");
     disk.create(&temporary)?.append(&encode_record(&CommitIndex(commit)))?;
     disk.rename(temporary, COMMIT_INDEX_FILE)
+}
+
+#[derive(Serialize, Deserialize)]
+struct Unwitnessed(Position);
+
+impl Stored for Unwitnessed {
+    const KIND: &'static str = "unwitnessed";
+    const VERSION: u32 = 1;
+}
+
+/// The last entry that a start has found [unwitnessed](super::Scan::unwitnessed). It means nothing once that is committed or overruled.
+pub(crate) fn read_unwitnessed(disk: &Disk) -> Result<Option<Position>> {
+    match disk.read_record(UNWITNESSED_FILE) {
+        Err(Error::Corrupt(_)) => Ok(None),
+        read => Ok(read?.map(|Unwitnessed(last)| last)),
+    }
+}
+
+pub(super) fn write_unwitnessed(disk: &Disk, last: Position) -> Result<()> {
+    disk.write_record(UNWITNESSED_FILE, &Unwitnessed(last))
 }

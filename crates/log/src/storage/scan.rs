@@ -154,6 +154,10 @@ impl Scan {
         }
         let hinted = scan.unless_damaged(read_commit_index(disk).map(Some))?.unwrap_or(0);
         scan.note = scan.unless_damaged(Note::read(disk).map(Some))?.unwrap_or_default();
+        if let Some(failure) = &scan.note.failure {
+            scan.damage.push(failure.to_string());
+            scan.damaged_files.push(NOTE_FILE.into());
+        }
         let note @ Synced { last, ballot, committed, doubted } = scan.note.synced();
         (scan.known_committed, scan.noted_commit, scan.doubted) = (hinted.max(committed), committed, doubted);
         scan.highest_noted = scan.note.highest();
@@ -363,8 +367,8 @@ impl Scan {
     }
 
     /// The log's last entry, if only the note's copy says that it is not committed. An old copy would say the same.
-    pub fn unwitnessed(&self) -> Option<Commit> {
-        Some(self.written.index).filter(|&last| self.note.rests_on_copy && last > self.confirmed)
+    pub fn unwitnessed(&self) -> Option<Position> {
+        Some(self.written).filter(|last| self.note.rests_on_copy && last.index > self.confirmed)
     }
 
     /// Whether the file that holds the voter's term passes its checksum.

@@ -11,7 +11,7 @@
 //! The file has its room in advance. So it also takes the voter's term and vote while the disk is too full for a new
 //! ballot file.
 
-use hexad_model::{Commit, Result};
+use hexad_model::{Commit, Error, Result};
 use hexad_runtime::{Disk, File};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -75,6 +75,8 @@ pub(crate) struct Note {
     bytes: Vec<u8>,
     /// Whether only the copy has the last record. No crash does that, and nothing then shows that the copy is current.
     pub(super) rests_on_copy: bool,
+    /// Why the file could not be read, if the copy has taken its place for that.
+    pub(super) failure: Option<Error>,
 }
 
 impl Note {
@@ -92,7 +94,7 @@ impl Note {
         let copy =
             note_copy::read(disk).or_else(|error| if is_whole { Ok(Vec::new()) } else { Err(error) })?;
         let Some(copied) = copy.first_chunk().and_then(Synced::decode) else {
-            return failure.map_or(Ok(Self { bytes, rests_on_copy: false }), Err);
+            return failure.map_or(Ok(Self { bytes, ..Self::default() }), Err);
         };
         let record = copied.encode();
         // A crash can leave it behind a note that has just begun again, and so no longer has its record.
@@ -108,7 +110,7 @@ impl Note {
             bytes.resize(intact_len, 0);
             bytes.extend(record.repeat(COPIES));
         }
-        Ok(Self { bytes, rests_on_copy: !is_older && last.is_none_or(|(_, last)| last != copied) })
+        Ok(Self { bytes, failure, rests_on_copy: !is_older && last.is_none_or(|(_, last)| last != copied) })
     }
 
     fn intact_records(&self) -> impl DoubleEndedIterator<Item = Synced> {
@@ -194,7 +196,9 @@ impl SyncedNote {
         if !is_shared && disk.exists(NOTE_FILE)? {
             // A torn write at its end would look like damage, if a second power cut garbled the next.
             let is_whole = disk.read(NOTE_FILE).is_ok_and(|bytes| ends_intact(&bytes.unwrap_or_default()));
-            note.open = Some(note.open_file()?).filter(|_| is_whole || !note.has_room_to_begin_again());
+            if is_whole || !note.has_room_to_begin_again() {
+                note.open = Some(note.open_file()?);
+            }
         } else {
             note.settle()?;
         }
@@ -268,7 +272,11 @@ impl SyncedNote {
                 // Otherwise the entries that are about to be removed would look as if their records had been cut off.
                 let highest = (self.highest > synced.last).then_some(Synced { last: self.highest, ..synced });
                 let highest = highest.map(|record| record.encode().repeat(COPIES)).unwrap_or_default();
-                self.disk.write_atomically(NOTE_FILE, &[highest, records].concat())?;
+                // A crash may leave the copy as it is, and only its record shows that it is the older of the two.
+                let copy = note_copy::read(&self.disk).unwrap_or_default();
+                let copied = intact_records(&copy).next().map(|record| record.encode().repeat(COPIES));
+                self.disk
+                    .write_atomically(NOTE_FILE, &[copied.unwrap_or_default(), highest, records].concat())?;
                 // It may be shared too.
                 note_copy::remove(&self.disk)?;
                 self.open_file()?
@@ -304,4 +312,24 @@ fn a_copy_vouches_for_no_note_that_has_more_than_one_write_behind_its_record() {
             assert_eq!(Note::read(&disk).unwrap().is_intact(), garbled_writes == 1);
         }
     });
+}
+
+#[test]
+fn no_kill_leaves_a_note_that_begins_again_resting_on_its_copy() {
+    for writes in 0..20 {
+        hexad_runtime::sim::run(1, async |world| {
+            let disk = world.start(1).disk;
+            disk.create_dir(super::FOLDER).unwrap();
+            disk.format().raise(hexad_model::Format::NEWEST);
+            let begin = |index| {
+                let last = Position { term: 1, index };
+                SyncedNote::open(&disk, Synced { last, ..Synced::default() }, last, true).map(drop)
+            };
+            begin(1).unwrap();
+            world.disk(1).stop_process_after(writes);
+            assert!(begin(2).is_ok() || writes < 19, "every step has been tried");
+            world.kill(1);
+            assert!(!Note::read(&world.start(1).disk).unwrap().rests_on_copy, "after {writes} writes");
+        });
+    }
 }

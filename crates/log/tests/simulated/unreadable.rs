@@ -529,6 +529,42 @@ fn a_voter_that_lagged_does_not_vouch_for_short_logs_whose_notes_cannot_be_read(
 }
 
 #[test]
+fn a_deposed_leader_that_lost_its_note_has_one_again_once_its_many_entries_are_overruled() {
+    sim::run(1, async |world| {
+        let (mut cluster, _, _) = crash_with(world, 0, true).await;
+        restart_all(&mut cluster).await;
+        assert_comes_back(&cluster, 0).await;
+        let old = cluster.leader();
+        cluster.world.isolate(old);
+        let strays = (100..130).map(|number| cluster.append(old, Record::Write(insert(number))));
+        let _ = tokio::time::timeout(SECOND / 2, futures::future::join_all(strays)).await;
+        cluster.world.crash(old);
+        sleep(5 * SECOND).await;
+        cluster.world.disk(old).edit(NOTE, Vec::clear);
+        let has_note = |cluster: &Cluster| {
+            hexad_log::recovery::inspect(&cluster.world.start(old).disk).unwrap().has_note
+        };
+        assert!(!has_note(&cluster));
+        cluster.world.heal();
+        cluster.restart(old).await;
+        assert_comes_back(&cluster, old).await;
+        cluster.world.kill(old);
+        assert!(has_note(&cluster));
+    });
+}
+
+#[test]
+fn a_note_that_cannot_be_read_is_set_aside_before_its_copy_replaces_it() {
+    sim::run(1, async |world| {
+        let (mut cluster, _, _) = crash_with(world, 0, true).await;
+        cluster.world.disk(0).fail_reads(sim::ReadFaults::File(NOTE.into()));
+        cluster.restart(0).await;
+        sleep(5 * SECOND).await;
+        assert!(cluster.world.disk(0).files().contains(&format!("{NOTE}.1.damaged")));
+    });
+}
+
+#[test]
 fn most_voters_go_on_although_their_notes_were_torn_on_full_disks() {
     for (bytes, has_copies) in with_and_without([20, 70]) {
         sim::run(1, async |world| {
