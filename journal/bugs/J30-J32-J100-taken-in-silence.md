@@ -1,6 +1,6 @@
 # J30 to J32 and J100: options and bad input that are taken in silence
 
-Status: J30 is fixed, but for names that come from the data. J32 is reproduced and open. J31 was not run again. J100 is not reproduced.
+Status: J30 is fixed, but for names that come from variables. J32 is reproduced and open. J31 was not run again. J100 is not reproduced.
 
 Found by: reading the journal.
 
@@ -16,10 +16,10 @@ Found by: reading the journal.
 The parser looked only at IRIs. It now also reads comments, the names of prefixes, and the constants in `IRI`, `CONCAT`, `STR`, `IF` and `COALESCE`. Options that only tune speed still pass, since their answers are right.
 The names are from memory, and were not tried against Stardog or AllegroGraph. The test is `other_stores::an_option_that_is_computed_or_in_a_comment_or_a_prefix_is_refused`. The cost is a 400 for such a comment, which the standard allows.
 
-The parser also follows a whole name that `VALUES` or `BIND` has given to an earlier variable. That case of `J30-options-of-other-stores.py` is now in the same test.
+A name that comes from a variable remains. Refusing it while the query runs would also refuse a listing of graphs in a store that has quads under that name.
 
-A name that comes from the data remains, and is what that script now shows. So does one that is put together from a variable and other text. The answer is then the standard's, and only a check while the query runs could refuse it.
-That would also refuse a listing of graphs in a store that has quads under that name, and one stored triple could fail everybody's sound queries.
+**Tried and undone.** In ec9b7b4b, the parser followed a whole name that `VALUES` or `BIND` had given to an earlier variable. Its independent test found sound queries refused, which filter the name out or map it away, as in `BIND(IF(?n = <urn:x-arq:UnionGraph>, :g, ?n) AS ?g)`.
+Five other ways to `GRAPH ?g` were still missed, such as a subquery's projection. A parser cannot tell which values arrive, and the answer without the check is the standard's.
 
 ## J100 at its full size
 

@@ -282,10 +282,8 @@ impl<'a> Parser<'a, '_> {
             bindings.push(row);
         }
         for (variable, value) in bindings.iter().flat_map(|row| variables.iter().zip(row)) {
-            match value {
-                Some(GroundTerm::NamedNode(iri)) => self.check_binding(variable, iri, at)?,
-                Some(GroundTerm::Literal(text)) => self.note_text(variable, text.value())?,
-                None => {}
+            if let Some(GroundTerm::NamedNode(iri)) = value {
+                self.check_binding(variable, iri, at)?;
             }
         }
         Ok(GraphPattern::Values { variables, bindings })

@@ -57,15 +57,11 @@ const SPECIAL_GRAPHS: &[(&str, &str, &str)] = &[
     ),
 ];
 
-fn special_graph(text: &str) -> Option<(&str, &str, &str)> {
-    let is_named = |name: &str| name.strip_suffix('*').map_or(name == text, |start| text.starts_with(start));
-    SPECIAL_GRAPHS.iter().copied().find(|(name, ..)| is_named(name))
-}
-
 /// Fails if `iri` is a special graph of another store.
 pub fn check_graph_name(iri: &NamedNode) -> Result<()> {
     let text = iri.as_str();
-    let Some((_, store, instead)) = special_graph(text) else {
+    let is_named = |name: &str| name.strip_suffix('*').map_or(name == text, |start| text.starts_with(start));
+    let Some((_, store, instead)) = SPECIAL_GRAPHS.iter().find(|(name, ..)| is_named(name)) else {
         return Ok(());
     };
     Err(Error::Invalid(format!(
@@ -79,29 +75,6 @@ pub fn check_graph_name(iri: &NamedNode) -> Result<()> {
 pub(super) struct GraphVariables {
     in_graph: HashSet<Variable>,
     special: HashMap<Variable, NamedNode>,
-    /// Those that have such a name as a string.
-    spelled: HashMap<Variable, NamedNode>,
-}
-
-impl GraphVariables {
-    /// The special name that `expression` takes from an earlier variable.
-    fn name_from_variable(&self, expression: &Expression) -> Option<&NamedNode> {
-        match expression {
-            Expression::Variable(source) => self.special.get(source),
-            Expression::FunctionCall(Function::Iri, _) => self.text_from_variable(expression),
-            _ => None,
-        }
-    }
-
-    fn text_from_variable(&self, expression: &Expression) -> Option<&NamedNode> {
-        match expression {
-            Expression::Variable(source) => self.special.get(source).or_else(|| self.spelled.get(source)),
-            Expression::FunctionCall(Function::Iri | Function::Str, arguments) => {
-                self.text_from_variable(arguments.first()?)
-            }
-            _ => None,
-        }
-    }
 }
 
 impl Parser<'_, '_> {
@@ -138,15 +111,6 @@ impl Parser<'_, '_> {
         Ok(())
     }
 
-    /// Notes a string that is given to `variable`, of which `IRI` may later make a name.
-    pub(super) fn note_text(&mut self, variable: &Variable, text: &str) -> Result<()> {
-        if special_graph(text).is_some() {
-            self.limits.spend(NODE_BYTES + variable.as_str().len() + text.len())?;
-            self.graph_variables.spelled.insert(variable.clone(), NamedNode::new_unchecked(text));
-        }
-        Ok(())
-    }
-
     /// Checks each name that `expression` can give to `variable` by the query's own constants.
     pub(super) fn check_assignment(
         &mut self,
@@ -162,11 +126,7 @@ impl Parser<'_, '_> {
             Expression::FunctionCall(Function::Iri, _) if let Some(text) = constant_text(expression) => {
                 self.check_binding(variable, &NamedNode::new_unchecked(text), at)
             }
-            Expression::Literal(text) => self.note_text(variable, text.value()),
-            _ => match self.graph_variables.name_from_variable(expression).cloned() {
-                Some(iri) => self.check_binding(variable, &iri, at),
-                None => Ok(()),
-            },
+            _ => Ok(()),
         }
     }
 
