@@ -15,3 +15,4 @@ Found by reading. The first part is fixed.
 - **Tests.** access: `a_browser_without_sec_fetch_site_must_name_a_known_page`, and `fixed/J43-page-in-an-old-browser.py`. Chromium was also run against a name that it does not count as local. Four ways of a foreign page ran before, and now get a 403. The link and the workbench work.
 - **Cost.** One click for a typed address, and a header for programs that pose as a browser in full.
 - **Not covered.** The rule is only for requests without a token. It does not see a browser that has been set to hide its name or its languages.
+- **Its independent test** found that Qt's programs got a 403, since they send `Mozilla/5.0` and a language by default. A language now counts only beside a name with a platform in brackets, which browsers have. The test is `a_program_with_the_default_headers_of_qt_is_no_browser`. The first test had used the bare name, and now has Firefox's.

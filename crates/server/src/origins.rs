@@ -78,10 +78,12 @@ impl Origins {
     }
 }
 
-/// Some programs take a browser's name too, but they ask for no language and no image.
+/// Some programs take a browser's name too, but they ask for no language and no image. Qt asks for a language, but
+/// names no platform.
 fn is_browser(headers: &HeaderMap) -> bool {
-    header_text(headers, header::USER_AGENT).is_some_and(|name| name.starts_with("Mozilla/"))
-        && (headers.contains_key(header::ACCEPT_LANGUAGE)
+    let name = header_text(headers, header::USER_AGENT).unwrap_or_default();
+    name.starts_with("Mozilla/")
+        && (name.contains('(') && headers.contains_key(header::ACCEPT_LANGUAGE)
             || header_text(headers, header::ACCEPT).is_some_and(|types| types.starts_with("image/")))
 }
 

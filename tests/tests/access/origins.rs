@@ -50,7 +50,7 @@ fn by_default_no_page_reads_a_cluster_without_tokens() {
 #[test]
 fn a_browser_without_sec_fetch_site_must_name_a_known_page() {
     let cluster = Cluster::builder().nodes(1).set("http.allowed_origins", "['http://app.example']").start();
-    let agent = ("User-Agent", "Mozilla/5.0");
+    let agent = ("User-Agent", "Mozilla/5.0 (X11; Linux x86_64; rv:78.0) Gecko/20100101 Firefox/78.0");
     let browse = |header| get(&cluster, ASK, &[agent, ("Accept-Language", "en"), header]);
     let (own, lookalike) = (format!("{}/", cluster.url(1)), format!("{}@stranger.example/", cluster.url(1)));
     for header in [("Accept", "*/*"), ("Referer", STRANGER), ("Referer", &lookalike), ("Referer", "")] {
@@ -69,6 +69,11 @@ fn a_browser_without_sec_fetch_site_must_name_a_known_page() {
     get(&cluster, ASK, &[agent]).ok();
     get(&cluster, ASK, &[("Accept-Language", "en"), ("Referer", STRANGER)]).ok();
     get(&cluster, "/", &[agent, ("Accept-Language", "en"), ("Accept", "text/html")]).ok();
+}
+
+#[test]
+fn a_program_with_the_default_headers_of_qt_is_no_browser() {
+    get(&Cluster::start(1), ASK, &[("User-Agent", "Mozilla/5.0"), ("Accept-Language", "en,*")]).ok();
 }
 
 #[test]
