@@ -49,14 +49,14 @@ impl TagOrigins {
     }
 
     pub fn of(&self, expr: &Expr) -> Origin {
-        use Function::{Cast, Concat, LCase, Lang, Replace, Str, StrDt};
+        use Function::{Cast, Concat, EncodeForUri, LCase, Lang, Replace, Str, StrDt};
         let any_of =
             |choices: &[Expr]| choices.iter().map(|it| self.of(it)).fold(Origin::default(), Origin::or);
         let is_lower_case = |expr: &Expr| text_of(expr).is_some_and(|text| !has_capitals(text));
         match expr {
             Expr::Column(var) => self.of_var(*var),
             Expr::Call(Lang, _) => Origin { is_tag: true, capitalised: None },
-            Expr::Call(Str | StrDt | Cast(_), arguments) => self.of(&arguments[0]),
+            Expr::Call(Str | StrDt | Cast(_) | EncodeForUri, arguments) => self.of(&arguments[0]),
             Expr::Call(Replace, arguments) if is_lower_case(&arguments[2]) => {
                 Origin { capitalised: None, ..self.of(&arguments[0]) }
             }
@@ -140,12 +140,11 @@ fn lexical_form(expr: &Expr) -> Option<&str> {
     }
 }
 
-/// Its words after any `@`, if all of them look like tags.
+/// Its words after any `@` that look like tags.
 fn tags_in(text: &str) -> impl Iterator<Item = &str> {
     let end = text.rsplit('@').next().unwrap_or(text);
     let words = end.split(|it: char| !it.is_alphanumeric() && !"-_".contains(it));
-    let words = words.map(|it| it.trim_matches(['-', '_'])).filter(|it| !it.is_empty());
-    words.clone().all(looks_like_tag).then_some(words).into_iter().flatten()
+    words.map(|it| it.trim_matches(['-', '_'])).filter(|it| looks_like_tag(it))
 }
 
 /// Capitals may be only where they are usual, as in `zh-Hant-TW`.
