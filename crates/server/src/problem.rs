@@ -89,7 +89,7 @@ impl Problem {
 impl From<Error> for Problem {
     fn from(error: Error) -> Self {
         let status = match &error {
-            Error::Syntax { .. } | Error::Invalid(_) => StatusCode::BAD_REQUEST,
+            Error::Syntax { .. } | Error::Invalid(_) | Error::Capped(_) => StatusCode::BAD_REQUEST,
             Error::Forbidden(_) => StatusCode::FORBIDDEN,
             Error::Gone(_) => StatusCode::GONE,
             Error::Conflict(_) => StatusCode::CONFLICT,

@@ -16,16 +16,26 @@ struct Endpoint {
     growth: u32,
     cap: usize,
     refused_words: &'static [&'static str],
+    /// Further lines for the head of each answer.
+    headers: &'static str,
+    /// The number of the request that gets a 429, from 1.
+    limited_request: Option<usize>,
 }
 
-const CAPPED: Endpoint = Endpoint { triples: 60, growth: 0, cap: 37, refused_words: &[] };
+const CAPPED: Endpoint =
+    Endpoint { triples: 60, growth: 0, cap: 37, refused_words: &[], headers: "", limited_request: None };
 
 /// Gives a node, the start of a `SERVICE`, and the queries that the endpoint gets.
 fn start(mut endpoint: Endpoint) -> (Cluster, String, Receiver<String>) {
     let (queries, received) = channel();
+    let mut requests = 0;
     let web = web_server(move |Visit { body, mut socket, .. }| {
         let query = percent_encoding::percent_decode(&body["query=".len()..]).decode_utf8().unwrap();
         queries.send(query.to_string()).ok();
+        requests += 1;
+        if endpoint.limited_request == Some(requests) {
+            return write!(socket, "HTTP/1.0 429 Too Many Requests\r\nRetry-After: 1\r\n\r\n").unwrap_or(());
+        }
         if endpoint.refused_words.iter().any(|word| query.contains(word)) {
             return write!(socket, "HTTP/1.0 400 Bad Request\r\n\r\n").unwrap();
         }
@@ -38,7 +48,11 @@ fn start(mut endpoint: Endpoint) -> (Cluster, String, Receiver<String>) {
         let Ok(QueryResults::Solutions(solutions)) = evaluator.prepare(&query).execute(&dataset) else {
             panic!("{query}")
         };
-        let head = b"HTTP/1.0 200 OK\r\nContent-Type: application/sparql-results+json\r\n\r\n".to_vec();
+        let head = format!(
+            "HTTP/1.0 200 OK\r\n{}Content-Type: application/sparql-results+json\r\n\r\n",
+            endpoint.headers
+        )
+        .into_bytes();
         let mut reply = QueryResultsSerializer::from_format(QueryResultsFormat::Json)
             .serialize_solutions_to_writer(head, solutions.variables().to_vec())
             .unwrap();
@@ -58,8 +72,8 @@ fn an_answer_that_is_cut_without_a_sign_fails() {
             assert!(reply.status == 400 && reply.text().contains("at 37 solutions"), "{}", reply.text());
         }
         let silent = service.replace("SERVICE", "SERVICE SILENT");
-        let query = format!("SELECT (COUNT(*) AS ?n) (COUNT(?o) AS ?m) {{ {silent} {{ ?s <urn:p> ?o }} }}");
-        assert_eq!(cluster.select(1, &query), [["1", "0"]]);
+        let reply = cluster.query(1, &format!("SELECT * {{ {silent} {{ ?s <urn:p> ?o }} }}"));
+        assert!(reply.status == 400 && reply.text().contains("at 37 solutions"), "{}", reply.text());
 
         let ours = String::from_iter((0..60).map(|n| format!("<urn:s> <urn:p> {n} . ")));
         cluster.update(1, &format!("INSERT DATA {{ {ours} }}")).ok();
@@ -95,4 +109,30 @@ fn an_endpoint_that_gives_longer_answers_is_tested_once_and_counts_nothing() {
     assert_eq!(cluster.select(1, &query).len(), 700);
     let others = Vec::from_iter(queries.try_iter().filter(|query| !query.contains("SELECT *")));
     assert!(others.len() == 1 && !others[0].contains("urn:p"), "{others:?}");
+}
+
+#[test]
+fn silent_does_not_turn_a_cut_answer_into_a_delete_of_every_row() {
+    for headers in ["X-SPARQL-MaxRows: 37\r\n", ""] {
+        let (cluster, service, _) = start(Endpoint { headers, ..CAPPED });
+        let silent = service.replace("SERVICE", "SERVICE SILENT");
+        let ours = String::from_iter((0..100).map(|n| format!("<urn:s> <urn:q> {n} . ")));
+        cluster.update(1, &format!("INSERT DATA {{ {ours} }}")).ok();
+        for (filter, status, left) in
+            [("", 400, 100), ("FILTER(?o < 38)", 400, 100), ("FILTER(?o < 36)", 204, 64)]
+        {
+            let pattern = format!("{silent} {{ ?s <urn:p> ?o {filter} }} ?s <urn:q> ?o");
+            let reply = cluster.update(1, &format!("DELETE {{ ?s <urn:q> ?o }} WHERE {{ {pattern} }}"));
+            let rows = cluster.select(1, "SELECT * { ?s ?p ?o }").len();
+            assert_eq!((reply.status, rows), (status, left), "{headers}{filter}: {}", reply.text());
+        }
+    }
+}
+
+#[test]
+fn a_request_waits_if_the_test_for_a_cap_has_used_up_the_rate() {
+    let (cluster, service, _) = start(Endpoint { triples: 5, limited_request: Some(3), ..CAPPED });
+    let silent = service.replace("SERVICE", "SERVICE SILENT");
+    let query = format!("SELECT * {{ {service} {{ ?s <urn:p> ?a }} {silent} {{ ?s <urn:p> ?b }} }}");
+    assert_eq!(cluster.select(1, &query).len(), 25);
 }

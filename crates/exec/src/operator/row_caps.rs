@@ -39,7 +39,7 @@ pub(super) async fn require_whole(
     if len < CAP_MIN || !is_cap(site, endpoint, len).await? || ends_at(site, endpoint, request, len).await? {
         return Ok(());
     }
-    Err(Error::Invalid(format!(
+    Err(Error::Capped(format!(
         "SERVICE <{endpoint}> failed: it cuts long answers at {len} solutions; narrow the pattern, or give it a LIMIT"
     )))
 }
@@ -89,7 +89,7 @@ async fn column(site: &dyn Site, endpoint: &str, query: String, name: &str) -> R
         let piece = match pieces.try_next().await {
             Ok(Some(piece)) => piece,
             Ok(None) => return Ok(Some(column)),
-            Err(Error::Invalid(_)) => return Ok(None),
+            Err(Error::Invalid(_) | Error::Capped(_)) => return Ok(None),
             Err(error) => return Err(error),
         };
         column.rows += piece.rows;

@@ -44,7 +44,7 @@ const REQUEST_BRANCHES_MAX: usize = 128;
 pub trait Federation: Send + Sync + 'static {
     /// Runs a `SELECT`, and gives the named `columns` of its answer a piece at a time, with fresh blank nodes. The
     /// pieces count only if the stream ends without an error. `reserve` is told the memory that it needs, whenever that
-    /// changes. A failure that `SILENT` may hide is [`Error::Invalid`].
+    /// changes. A failure that `SILENT` may hide is [`Error::Invalid`], and a cut at the endpoint's limit is [`Error::Capped`].
     fn select<'a>(
         &'a self,
         endpoint: &'a str,
@@ -58,7 +58,7 @@ pub(super) fn call<'a>(site: &'a dyn Site, call: &'a Call, mut input: Rows<'a>) 
     if call.is_single_request {
         input = in_one_batch(site, input);
     }
-    Box::pin(try_stream! {
+    let joined: Rows<'a> = Box::pin(try_stream! {
         while let Some(batch) = input.try_next().await? {
             require_endpoints(call, &batch)?;
             let rows_max = if call.is_single_request { batch.len } else { REQUEST_ROWS_MAX };
@@ -91,7 +91,11 @@ pub(super) fn call<'a>(site: &'a dyn Site, call: &'a Call, mut input: Rows<'a>) 
                 }
             }
         }
-    })
+    });
+    Box::pin(joined.map_err(|error| match error {
+        Error::Capped(why) => Error::Invalid(why),
+        error => error,
+    }))
 }
 
 /// Fails if a row has no endpoint. `SILENT` forgives only an endpoint's failure: if it forgave this too, a variable that
@@ -382,7 +386,7 @@ async fn request(
     }
     needed.sort_unstable();
     let found = match send(site, call, rows, terms, &keys, &needed).await {
-        Err(Error::Invalid(_)) => {
+        Err(Error::Invalid(_) | Error::Capped(_)) => {
             keys.retain(|key| !varying.contains(&key.var));
             send(site, call, rows, terms, &keys, &Spelling::all(numbers, &[], varies)).await?
         }

@@ -4,6 +4,7 @@
 
 use std::fmt::Display;
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use async_stream::try_stream;
 use axum::http::{HeaderMap, HeaderName, StatusCode, header};
@@ -26,6 +27,9 @@ const SQL_STATE: HeaderName = HeaderName::from_static("x-sql-state");
 const SQL_STATE_TIMED_OUT: &str = "S1TAT";
 /// It does the same when an answer reaches this many solutions.
 const MAX_ROWS: HeaderName = HeaderName::from_static("x-sparql-maxrows");
+/// How often, and for how long each time, a request waits for an endpoint's limit on the rate of requests.
+const RATE_WAITS_MAX: usize = 2;
+const RATE_WAIT_SECONDS_MAX: u64 = 5;
 
 pub struct Endpoints {
     env: Env,
@@ -68,6 +72,22 @@ impl Endpoints {
         response.map_err(|error| failed(endpoint, &cause_of(&error)))
     }
 
+    /// One `SERVICE` can take several requests, so a 429 may be our own doing.
+    async fn post_within_rate(&self, endpoint: &str, url: Url, form: Bytes) -> Result<Response> {
+        for _ in 0..RATE_WAITS_MAX {
+            let response = self.post(endpoint, url.clone(), form.clone()).await?;
+            let seconds = header_text(response.headers(), header::RETRY_AFTER).and_then(|it| it.parse().ok());
+            let (StatusCode::TOO_MANY_REQUESTS, Some(seconds @ ..=RATE_WAIT_SECONDS_MAX)) =
+                (response.status(), seconds)
+            else {
+                return Ok(response);
+            };
+            drop(response);
+            tokio::time::sleep(Duration::from_secs(seconds)).await;
+        }
+        self.post(endpoint, url, form).await
+    }
+
     /// Sends the query, and checks all that the headers of the response tell.
     async fn send(
         &self,
@@ -84,7 +104,7 @@ impl Endpoints {
             percent_encoding::utf8_percent_encode(&query, percent_encoding::NON_ALPHANUMERIC)
         );
         reserve(form.len())?;
-        let response = self.post(endpoint, url, form.into()).await?;
+        let response = self.post_within_rate(endpoint, url, form.into()).await?;
         if !response.status().is_success() || response.status() == StatusCode::PARTIAL_CONTENT {
             return Err(failed(&format!("it answered {}", refusal_of(response).await)));
         }
@@ -131,7 +151,7 @@ impl Federation for Endpoints {
             };
             rows += last_piece.rows;
             if rows_max.is_some_and(|rows_max| rows >= rows_max) {
-                Err(failed(endpoint, &format!("it stopped at its limit of {rows} solutions")))?;
+                Err(Error::Capped(format!("SERVICE <{endpoint}> failed: it stopped at its limit of {rows} solutions")))?;
             }
             yield last_piece;
         })
