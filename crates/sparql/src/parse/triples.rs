@@ -119,7 +119,7 @@ impl<'a> Parser<'a, '_> {
             return Ok(());
         }
         let subject_bytes = if has_triples { 0 } else { self.limits.spent_bytes - spent_bytes };
-        self.properties(&subject, subject_bytes, output)
+        self.properties(&subject, subject_bytes, start.is("("), output)
     }
 
     fn is_at_verb(&mut self) -> Result<bool> {
@@ -132,10 +132,16 @@ impl<'a> Parser<'a, '_> {
         &mut self,
         subject: &TermPattern,
         subject_bytes: usize,
+        is_list: bool,
         output: &mut Triples,
     ) -> Result<()> {
         loop {
             if self.is_at_search(output.usage)? {
+                if is_list {
+                    let at = self.tokens.peek()?.at;
+                    let message = "text:query is malformed: the list before it cannot have other predicates";
+                    return Err(self.tokens.error(at, message));
+                }
                 self.search(vec![subject.clone()], output)?;
             } else {
                 self.property(subject, subject_bytes, output)?;
@@ -189,7 +195,7 @@ impl<'a> Parser<'a, '_> {
             let node = self.new_blank_node(token, output.usage)?;
             self.bracketed(["[", "]"], |parser| match parser.tokens.peek()?.is("]") {
                 true => Ok(()),
-                false => parser.properties(&node, 0, output),
+                false => parser.properties(&node, 0, false, output),
             })?;
             return Ok(node);
         }
