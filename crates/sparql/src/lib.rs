@@ -12,6 +12,7 @@ mod expr;
 mod float_sum;
 mod ordinal;
 mod parse;
+mod remote_blank;
 mod sort_key;
 mod update;
 mod value;
@@ -26,6 +27,7 @@ pub use parse::{
     name_blank_nodes, parameterise, parse_parameterised, parse_query, parse_query_within, parse_update,
     parse_update_within, placeholder, service_text, undeclared_prefixes, variables,
 };
+pub use remote_blank::RemoteBlanks;
 pub use sort_key::{compare_head, sort_key};
 pub use update::{Operation, Transfer, Update};
 pub use value::{Arithmetic, Computed, STRING_BYTES_MAX, is_ill_typed};

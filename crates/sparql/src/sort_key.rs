@@ -10,6 +10,7 @@ use ethnum::I256;
 use hexad_model::{Id, TermRef};
 use oxsdatatypes::Decimal;
 
+use crate::remote_blank::without_scope;
 use crate::value::{Digits, Duration, Meaning, Moment, Number, Value};
 
 #[repr(u8)]
@@ -36,6 +37,7 @@ const SECONDS_PER_MONTH: i128 = 2_629_746;
 pub fn sort_key(id: Id, term: Option<TermRef<'_>>, out: &mut Vec<u8>) {
     let Some(value) = Value::of(id, term) else { return out.push(Class::Unbound as u8) };
     match value.meaning() {
+        Meaning::Blank(label) if id.is_temporary() => strings(Class::Blank, &[&without_scope(label)], out),
         Meaning::Blank(label) => strings(Class::Blank, &[label], out),
         Meaning::Iri(iri) => strings(Class::Iri, &[iri], out),
         Meaning::Number(value) => number(value, out),

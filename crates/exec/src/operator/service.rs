@@ -12,6 +12,7 @@ use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use hexad_model::{AnswerRows, Error, Id, Inline, Result, TermKind, TermParts, TermRef};
 use hexad_plan::{Remote, RemoteColumn, Var};
+use hexad_sparql::RemoteBlanks;
 
 use super::row_caps::{Request, require_whole};
 use super::tag_spellings::{Seen, Spelling, capitalise_tag, digest_of, has_two_spellings, spelling_filter};
@@ -474,6 +475,7 @@ async fn join_answer(
     let mut pieces = site.federation()?.select(endpoint, query.text(), names, reserve);
 
     let (mut piece_grant, batch_rows, mut solutions) = (site.grant(), site.batch_rows(0), 0);
+    let blanks = RemoteBlanks::new(endpoint, &remote.pattern);
     while let Some(answer) = pieces.try_next().await? {
         solutions += answer.rows;
         piece_grant.reserve_required(
@@ -482,7 +484,10 @@ async fn join_answer(
         )?;
         // Only the terms of the query's own variables get ids, since those are kept until it ends.
         let cells = Vec::from_iter((0..answer.rows).flat_map(|solution| answer.row(solution).take(width)));
-        let mut ids = site.ids_of(&Vec::from_iter(cells.iter().flatten().copied())).await?.into_iter();
+        let relabelled = Vec::from_iter(cells.iter().flatten().map(|&term| blanks.relabel(term)));
+        let terms = cells.iter().flatten().zip(&relabelled);
+        let terms = Vec::from_iter(terms.map(|(&term, new)| new.as_ref().map_or(term, |new| new.as_ref())));
+        let mut ids = site.ids_of(&terms).await?.into_iter();
         let ids = Vec::from_iter(
             cells.iter().map(|cell| cell.and_then(|_| ids.next()).map_or(Id::UNBOUND, |it| it.0)),
         );
