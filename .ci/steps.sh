@@ -65,7 +65,7 @@ step_history() {
 step_packages() {
   local packages=(
     chromium default-jdk-headless dpkg-dev e2fsprogs iproute2 libapache-jena-java nftables prometheus r-cran-httr
-    shellcheck
+    shellcheck strace
   )
   needs build-tools
   # Debian's npm conflicts with a Node.js from elsewhere, which brings its own.

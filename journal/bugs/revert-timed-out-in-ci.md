@@ -24,3 +24,4 @@ All steps of CI share one disk. We could not make a real one that slow: writing 
 So do three others that leave a write 3 to 5 s: `drops_are_taken_again_once_the_old_ones_are_forgotten`, `a_tag_outlasts_the_history…` and `J49-held-writers-leave-room.py`.
 
 **Left.** `a_slow_dump_keeps_its_snapshot…` leaves its writes 2 s on the disk. It kills a node, so it was not changed. If the revert fails again in memory, the disk was not the cause.
+- **The independent review** found the assertions unchanged, and the limits on time eased. On its advice `a_tag_outlasts_the_history…` and `J49-held-writers-leave-room.py`, which restart or overload nodes, are on disk again.

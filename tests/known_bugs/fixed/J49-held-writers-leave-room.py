@@ -5,7 +5,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from cases import keep_files_in_memory, links, load, start_small
+from cases import links, load, start_small
 from harness import expect, main
 
 
@@ -16,7 +16,6 @@ def write_100_a_second(cluster):
 
 
 def case(cluster):
-    keep_files_in_memory(cluster)
     start_small(cluster, "--set", "threads=4")
     load(cluster, links(1_000_000), "--graph", "http://e/g")
     threading.Thread(target=write_100_a_second, args=[cluster], daemon=True).start()

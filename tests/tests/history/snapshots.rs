@@ -28,8 +28,7 @@ fn value_at(cluster: &Cluster, at: impl ToString) -> String {
 
 #[test]
 fn a_tag_outlasts_the_history_and_a_restart_and_anything_else_is_gone_or_never_was() {
-    let builder =
-        Cluster::builder().nodes(3).set("history", "3s").set("query_time_max", "3s").with_files_in_memory();
+    let builder = Cluster::builder().nodes(3).set("history", "3s").set("query_time_max", "3s");
     let cluster = builder.set("review_interval", "100ms").set("flush_interval", "200ms").start();
     let [first, second, _] = ["a", "b", "c"].map(|value| replace(&cluster, value));
     assert_eq!((value_at(&cluster, second), ask(&cluster, second).commit()), ("<urn:b>".into(), second));

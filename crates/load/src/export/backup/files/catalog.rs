@@ -62,9 +62,9 @@ impl FilesManifest {
         self.shards.iter().map(|shard| shard.quads).sum()
     }
 
-    /// Whether it is known to lack a commit of a cluster with the same id.
-    pub fn lacks(&self, commit: Commit, number: CommitNumber) -> bool {
-        number > self.commit || self.numbering.as_ref().is_some_and(|own| own.number_of(commit) != number)
+    /// Whether it may lack a commit of a cluster with the same id.
+    pub fn may_lack(&self, commit: Commit, number: CommitNumber) -> bool {
+        number > self.commit || self.numbering.as_ref().is_none_or(|own| own.number_of(commit) != number)
     }
 
     fn has_each_bucket_once(&self) -> bool {
@@ -159,11 +159,7 @@ impl<'a> Catalog<'a> {
 
     /// Names the note which says that a cluster was restored after the backups that are here now.
     fn restore_note(&self, RandomId(cluster_id): RandomId) -> String {
-        format!("{RESTORE_NOTE}{cluster_id:032x}{}", self.after_last())
-    }
-
-    fn after_last(&self) -> String {
-        format!("-after-{:06}", self.last_number())
+        format!("{RESTORE_NOTE}{cluster_id:032x}-after-{:06}", self.last_number())
     }
 
     /// Whether this cluster made the latest backup, or was restored from here since. A backup that names no cluster is
@@ -201,17 +197,14 @@ impl<'a> Catalog<'a> {
         own.filter(|it| is_later(it.commit) && !earlier.entries.contains(it)).map(|it| it.number).min()
     }
 
-    /// The last number, if `earlier` has no backup with it, and all that have it are of this history. After a restore,
-    /// only a new number keeps the restored cluster from taking the place over.
-    pub fn number_taken_since(
+    /// The last writes of the backups with this id that `earlier` lacks.
+    pub fn last_writes_since(
         &self,
         earlier: &Self,
-        has_commit: impl Fn(CommitNumber) -> bool,
-    ) -> Option<u64> {
-        let last = self.last_number();
-        let is_own = self.entries.iter().filter(|it| it.number == last).all(|it| has_commit(it.commit));
-        let is_restored = self.notes.iter().any(|note| note.ends_with(&self.after_last()));
-        (last > earlier.last_number() && is_own && !is_restored).then_some(last)
+        RandomId(cluster_id): RandomId,
+    ) -> BTreeSet<CommitNumber> {
+        let own = self.entries.iter().filter(|it| it.cluster_id == Some(cluster_id));
+        own.filter(|it| !earlier.entries.contains(it)).map(|it| it.last_write).collect()
     }
 
     pub async fn note_restore(&self, cluster_id: RandomId) -> Result<()> {

@@ -35,8 +35,7 @@ pub fn save(cluster: &Cluster, place: &Place, quiet: bool) -> Result<()> {
         session.abandon();
         saved
     })?;
-    let leaders_draw = cluster.layout().format >= Timeline::LEADERS_DRAW_SINCE;
-    let last_write = match leaders_draw {
+    let last_write = match cluster.layout().format >= Timeline::LEADERS_DRAW_SINCE {
         true => cluster.ask_anyone(&GetLastWrite { through: session.load })?,
         false => session.load,
     };
@@ -70,13 +69,10 @@ pub fn save(cluster: &Cluster, place: &Place, quiet: bool) -> Result<()> {
         )));
     }
     let is_later = |commit| commit > manifest.commit && has_commit(commit);
-    // Until the upgrade the command of 0.2.0 may be under way too, with a number that it took at its start.
-    let shared = now.number_taken_since(&catalog, has_commit).filter(|_| !has_parted);
-    let number = now
-        .number_of_overtaker(&catalog, cluster.id(), is_later)
-        .or(shared)
-        .unwrap_or(now.next_number(has_parted));
+    let number =
+        now.number_of_overtaker(&catalog, cluster.id(), is_later).unwrap_or(now.next_number(has_parted));
     cluster.runtime.block_on(catalog.add(&manifest, cluster.id(), number, timeline.number_of(last_write)))?;
+    check_no_copy_finished_too(cluster, place, now, timeline.number_of(last_write))?;
     progress.finish_and_clear();
     if !quiet {
         println!(
@@ -93,14 +89,40 @@ pub fn save(cluster: &Cluster, place: &Place, quiet: bool) -> Result<()> {
 
 /// For a cluster that lacks a write of the latest backup. If that lacks one of the cluster's too, restores must know.
 async fn note_any_fork(cluster: &Cluster, catalog: &Catalog<'_>, last_write: Commit, number: CommitNumber) {
-    if catalog.read(None).await.is_ok_and(|latest| !latest.lacks(last_write, number)) {
+    if catalog.read(None).await.is_ok_and(|latest| !latest.may_lack(last_write, number)) {
         return;
     }
-    let fork = "this cluster has writes that the latest backup lacks";
+    let fork = "this cluster may have writes that the latest backup lacks";
     match catalog.note_fork(cluster.id()).await {
         Ok(()) => eprintln!("warning: {fork}, so a restore from that place now needs --at."),
         Err(error) => eprintln!("warning: {fork}, and a restore will not know that: {error}"),
     }
+}
+
+/// Of two copies of a cluster that add their manifests at once, at least one sees the other's here.
+fn check_no_copy_finished_too(
+    cluster: &Cluster,
+    place: &Place,
+    before: &Catalog<'_>,
+    own_last_write: CommitNumber,
+) -> Result<()> {
+    let now = cluster.runtime.block_on(Catalog::find(place))?;
+    let mut last_writes = now.map(|now| now.last_writes_since(before, cluster.id())).unwrap_or_default();
+    last_writes.remove(&own_last_write);
+    if last_writes.is_empty() {
+        return Ok(());
+    }
+    let latest_commit = cluster.ask_anyone(&ReadCommit)?;
+    let timeline = &cluster.fetch_layout(latest_commit)?.timeline;
+    if last_writes.iter().all(|&it| timeline.commit_of(&SnapshotName::Number(it), latest_commit).is_ok()) {
+        return Ok(());
+    }
+    cluster.runtime.block_on(before.note_fork(cluster.id()))?;
+    Err(Error::Invalid(format!(
+        "a copy of this cluster, with writes of its own, has backed up to {} at the same time, so a restore from there \
+         now needs --at. Give each its own place",
+        place.name
+    )))
 }
 
 /// While a hub spreads, its entries may be on either of two shards, and a restore would not know where to look.
