@@ -25,6 +25,9 @@ The replica also pins the log from its refusal on. Without the pin it did not ca
 **A disk that is full for 30 s** had a second cause. The node reported that it was short of room, so the leader gave the dead neighbour up and raised the base. It counted on the two other zones, whose replicas were dead but not yet given up.
 A full disk is no longer reported while all other zones' replicas of one of its shards are down.
 
+The independent test of that fix filled the disk of a third node of the zone, whose own shard was well, with the same loss. So the leader now lets a zone stand in only if all its unmarked replicas have reported within 5 s
+(`alone/J17-neighbours-disk-is-full.py`). A node that is short of room thus gets no relief while nodes of two zones out of three are silent.
+
 **Cost.** The copy has the later generation. Until the base has passed, each restart opens it first, and then checks every file of the other folder.
 If the purge has trimmed the log before the node is back, the replica needs a peer, as before. That race keeps [the script for real processes](../variants/last-replica-on-a-full-disk.patch) out of the tests.
 

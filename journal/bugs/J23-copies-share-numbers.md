@@ -1,6 +1,6 @@
 # A copy of a cluster shared its numbers
 
-Status: fixed from format 16 on
+Status: fixed from format 16 on; the order of two recoveries is open
 
 Found by: the developers, and shown by a tester of the known limits.
 
@@ -22,3 +22,5 @@ The first leader now draws like any other, so a number of the one names one of t
 Model: `two_recoveries_whose_clocks_show_the_same_time_have_numbers_of_their_own`.
 
 **What that costs.** If the whole cluster's folder is put back, or `--config` is used, the second of two recoveries within a day and a half may count lower. It answers the other's numbers with a 410. Before, that took a second leader in the first.
+So may one on another zone's machines. The independent test of this fix saw 11 of 21 count lower, against none of 14 before, and no wrong answer. That breaks the order of P16, so `J23-second-recovery-counts-lower.py` is expected to fail.
+A narrower draw mends nothing: within a second, two recoveries whose clocks agree would share a number with a chance of K in a million. The fix stays, since a shared number gives another snapshot's data without a word.

@@ -118,6 +118,14 @@ impl Bases {
         synced
     }
 
+    /// Whether each of the zone's unmarked replicas has reported lately. A silent one may have lost its disk.
+    fn hears_all_of(&self, state: &State, name: &str, zone: &Zone) -> bool {
+        self.synced_in(state, name, zone).iter().all(|Synced { node, .. }| {
+            self.reports.contains_key(node)
+                && self.heard_at.get(node).is_some_and(|at| at.elapsed() <= SILENCE_MAX)
+        })
+    }
+
     /// Starts, goes on with or ends the relief of a zone's nodes that are short of room.
     fn review_relief(&mut self, state: &State, name: &str, zone: &Zone) {
         let pressed = self.reports_in(state, name).filter(|report| report.is_short_of_room);
@@ -283,7 +291,9 @@ impl Voter {
         let Some(&(relief, _)) = overdue.filter(|relief| relief.0 > zone.base) else { return Vec::new() };
         let needed = zones_needed(&state.layout.placement);
         // Only whole zones count here. The others may lack the very shards whose history this one gives up.
-        let stands_in = |other: &str, zone: &Zone| other != name && zone.is_whole();
+        let stands_in = |other: &str, zone: &Zone| {
+            other != name && zone.is_whole() && bases.hears_all_of(state, other, zone)
+        };
         if self.available_zones(state).iter().filter(|(other, it)| stands_in(other, it)).count() < needed {
             return Vec::new();
         }

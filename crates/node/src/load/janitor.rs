@@ -126,8 +126,13 @@ async fn sweep(node: &Node, kept: &mut Kept) -> Result<()> {
     let ended = names.iter().filter_map(|name| name.parse().ok()).filter(has_ended).collect();
     for load in kept.review(node, &layout, ended).await {
         if kept.release(node, &layout, load) {
-            let disk = node.env().disk.clone();
-            node.env().tasks.blocking(move || disk.remove_dir(load_folder(load))).await?;
+            let (disk, is_in_base) = (node.env().disk.clone(), node.log().standing().base >= layout.version);
+            // A recovery may have to replay the load on a folder from before it.
+            let remove = move || match !is_in_base && crate::replicas::folders::is_any_set_aside(&disk)? {
+                true => Ok(()),
+                false => disk.remove_dir(load_folder(load)),
+            };
+            node.env().tasks.blocking(remove).await?;
         }
     }
     Ok(())
