@@ -14,3 +14,7 @@ Three fixes for that were weighed, by reading. None was built.
 | Hear a standing without the proof, until the first write | A stranger could then stop the cluster, against S15. Old nodes that run 0.2.0 can prove nothing, so for them there is no other way. |
 | Refuse the upgrade until the first write | A zone that awaits a second one takes no write, and would stay open to strangers meanwhile. |
 | Note each member's public key in format 15, and accept those for a standing only | It would be sound for old nodes that had run this version. It needs a second level of trust in the transport. |
+
+A fourth was built: [the members share one key as soon as all run this version](../variants/share-the-key-before-the-upgrade.patch), without waiting for the upgrade. Admission is unchanged.
+The script then held in 2 of 2 runs. It failed as before if the old nodes had run 0.2.0 until the recovery (one run), since they were never given the key. So the patch narrows the bug and does not end it.
+It is not applied. It replaces the operator's `peers.key` without a command, and the tests of S15 and of nodes with different keys were not run on it.
