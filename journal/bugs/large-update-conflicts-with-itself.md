@@ -12,5 +12,8 @@
 
 **Cost.** Such an update runs up to four times. After three conflicts of any kind, a large update stores erased text again if it names it.
 
-**A remainder,** found by that fix's independent test. An update that took over a fifth of its timeout never reached a fourth attempt. Now one also numbers every term after a conflict that leaves time for fewer than four more.
-`tests/known_bugs/alone/R6-slow-update-conflicts-with-itself.py` got a 409 after three attempts, and now commits in the second. It depends on time, so CI does not run it. The cost above now falls on such an update after one conflict.
+**Still open,** found by that fix's independent test. An update that takes over a fifth of its timeout never reaches a fourth attempt.
+`tests/known_bugs/alone/R6-slow-update-conflicts-with-itself.py` shows it. It depends on time, so CI does not run it.
+
+**Tried and undone** (7300cb16): numbering every term after a conflict that leaves time for fewer than four more attempts. That test passed.
+But such an update then stored erased text again after one conflict, which is worse than a 409. And the independent test of the guards still got the 409 from an update that took 16 of its 40 s, which has no second attempt.

@@ -1,4 +1,9 @@
-# What the independent tests of the second fixes found
+# What the independent tests of the second fixes found (open)
 
-Each fix stayed, since the bug before it lost data or gave a wrong answer. Their remainders have been fixed since, and each is told with its bug:
-among them [four regressions of df4a536d](X21-replaced-or-rewritten.md), and [a false 409 since 3070c080](large-update-conflicts-with-itself.md).
+Each fix stays, since the bug before it lost data or gave a wrong answer. No further fix was tried.
+
+| since | what happens | cause, and what to try |
+| --- | --- | --- |
+| 3070c080 | After a purge, a large update that takes over a fifth of its timeout can conflict with itself. | Only its fourth attempt numbers every term. Do that in the last that fits. |
+
+**Tests.** These have none. Four regressions of df4a536d [are fixed](X21-replaced-or-rewritten.md).

@@ -44,7 +44,6 @@ pub(super) async fn run(
     existence: Option<&Existence>,
     document: Option<&StagedWrite>,
     conflicts: usize,
-    may_be_last: bool,
 ) -> Result<Updated> {
     let operations = &request.update.operations;
     // Small plain writes keep out of the queries' pool, so that heavy queries cannot hold them up.
@@ -52,7 +51,7 @@ pub(super) async fn run(
     let held_bytes = if pool == Pool::Query { request.held_bytes } else { 0 };
     let allowance = Allowance::new(&node.env().memory, pool, held_bytes);
     let mut changes = Changes::new(allowance, node.env().random.u128());
-    changes.spooled = spooled::Spooled::new(request, conflicts, may_be_last);
+    changes.spooled = spooled::Spooled::new(request, conflicts);
     let mut seen = Seen::default();
     // When the client hangs up, this future is dropped, and that stops the work on other threads too.
     let cancel = CancelOnDrop::default();

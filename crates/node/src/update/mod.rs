@@ -127,7 +127,7 @@ impl Node {
         let conflict = || {
             Error::Conflict("other writes kept changing what this update reads; nothing was changed".into())
         };
-        let (mut refusal, mut conflicts, mut may_be_last) = (conflict(), 0, false);
+        let (mut refusal, mut conflicts) = (conflict(), 0);
         let (memory, mut lone_failures) = (&self.env().memory, 0);
         // Losing to other writes for want of memory or cores uses up no attempt, so only the deadline bounds that.
         let (mut number, mut overtaken) = (0, 0);
@@ -145,8 +145,7 @@ impl Node {
                         .into(),
                 ))
             } else {
-                let outcome =
-                    attempt::run(self, &request, existence.as_ref(), document, conflicts, may_be_last).await;
+                let outcome = attempt::run(self, &request, existence.as_ref(), document, conflicts).await;
                 self.unless_log_is_late(outcome, request.deadline).await
             };
             let ran_out =
@@ -173,14 +172,10 @@ impl Node {
             }
             let longest = Duration::from_millis(2_u64.saturating_pow(number)).min(BACK_OFF_MAX);
             let back_off = self.env().random.duration(Duration::ZERO, longest);
-            let has_time_for =
-                |attempts: u32| Instant::now() + back_off + began.elapsed() * attempts < request.deadline;
             // A refusal says that nothing changed, which a timeout could not.
-            if !has_time_for(2) {
+            if Instant::now() + back_off + began.elapsed() * 2 >= request.deadline {
                 break;
             }
-            // The next one may take a third longer, and must leave that room again.
-            may_be_last = conflicts > 0 && !has_time_for(4);
             sleep(back_off).await;
         }
         Err(refusal)

@@ -33,14 +33,12 @@ pub(super) struct Spooled {
 }
 
 impl Spooled {
-    /// An attempt that `may_be_last` must not conflict with itself.
-    pub fn new(request: &UpdateRequest, conflicts: usize, may_be_last: bool) -> Self {
+    pub fn new(request: &UpdateRequest, conflicts: usize) -> Self {
         // A second attempt would tell a limited token that no hidden graph has the term.
-        let numbering =
-            match request.rights.read.is_all() && conflicts < CONFLICTS_BEFORE_NUMBERING && !may_be_last {
-                true => Numbering::Inserted,
-                false => Numbering::All,
-            };
+        let numbering = match request.rights.read.is_all() && conflicts < CONFLICTS_BEFORE_NUMBERING {
+            true => Numbering::Inserted,
+            false => Numbering::All,
+        };
         Self { numbering, ..Self::default() }
     }
 
