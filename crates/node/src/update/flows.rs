@@ -6,27 +6,7 @@ use spargebra::algebra::{Expression, GraphPattern, GraphTarget, QueryDataset};
 use spargebra::term::{NamedNodePattern, QuadPattern, TermPattern, Variable};
 
 use super::transfer::target_of;
-use super::whole_graphs::{FOLLOWED_MAX, Scope, any_triple, graphs_of};
-
-/// Triples for one graph are made from those of another, or from its own.
-#[derive(PartialEq, Eq, Hash)]
-pub(super) struct Flow {
-    pub from: GraphTarget,
-    pub to: GraphTarget,
-    pub is_optional: bool,
-    /// The triple's subject is a constant, as that of a timestamp is.
-    pub is_note: bool,
-    /// Triples of any predicate are made from a pattern that matches every triple.
-    pub is_whole: bool,
-}
-
-impl Flow {
-    /// Whether it may make triples of `target` from that graph's own.
-    pub fn stays_in(&self, target: &GraphTarget) -> bool {
-        let is_among = matches!((&self.to, target), (GraphTarget::NamedGraphs, GraphTarget::NamedNode(_)));
-        (self.to == *target || is_among) && (self.from == *target || self.from == self.to)
-    }
-}
+use super::whole_graphs::{FOLLOWED_MAX, Scope, graphs_of};
 
 /// A part of a clause whose variables depend on each other.
 struct Link<'a> {
@@ -34,34 +14,26 @@ struct Link<'a> {
     /// Where it reads triples, if it does.
     scope: Option<Scope<'a>>,
     is_optional: bool,
-    is_whole: bool,
 }
 
-pub(super) fn flows_of(
+/// The graphs whose new triples need terms of another. A note, with a constant subject and predicate, does not count.
+pub(super) fn supplied_by(
     insert: &[QuadPattern],
     clause: &GraphPattern,
     using: Option<&QueryDataset>,
-) -> FxHashSet<Flow> {
-    let (mut flows, mut followed) = (FxHashSet::default(), FxHashSet::default());
-    for quad in insert {
-        let (variables, is_note) = (variables_of(quad), matches!(quad.subject, TermPattern::NamedNode(_)));
-        let has_any_predicate = matches!(quad.predicate, NamedNodePattern::Variable(_));
-        if variables.is_empty()
-            || !followed.insert((variables.clone(), &quad.graph_name, is_note, has_any_predicate))
-        {
-            continue;
-        }
-        for (scope, is_optional, is_whole) in reached(&links_of(clause, None, &variables), variables) {
-            let is_whole = is_whole && has_any_predicate;
-            for from in targets_of(scope, using).into_iter().take(FOLLOWED_MAX - flows.len()) {
-                flows.insert(Flow { from, to: target_of(&quad.graph_name), is_optional, is_note, is_whole });
-            }
-        }
-        if followed.len().max(flows.len()) == FOLLOWED_MAX {
-            break;
-        }
-    }
-    flows
+) -> Vec<GraphTarget> {
+    let is_note = |quad: &QuadPattern| {
+        matches!(
+            (&quad.subject, &quad.predicate),
+            (TermPattern::NamedNode(_), NamedNodePattern::NamedNode(_))
+        )
+    };
+    let supplied = insert.iter().filter(|quad| !is_note(quad)).take(FOLLOWED_MAX).filter_map(|quad| {
+        let (variables, to) = (variables_of(quad), target_of(&quad.graph_name));
+        let scopes = reached(&links_of(clause, None, &variables), variables);
+        scopes.into_iter().flat_map(|scope| targets_of(scope, using)).any(|from| from != to).then_some(to)
+    });
+    supplied.collect()
 }
 
 /// The graphs in which `clause` looks for its solutions, apart from `OPTIONAL`, `MINUS` and `EXISTS`.
@@ -78,8 +50,8 @@ fn targets_of(scope: Scope<'_>, using: Option<&QueryDataset>) -> Vec<GraphTarget
     }
 }
 
-/// Where the links read on which the `unseen` variables depend, and whether each is optional, and whole.
-fn reached<'a>(links: &[Link<'a>], mut unseen: Vec<&'a Variable>) -> FxHashSet<(Scope<'a>, bool, bool)> {
+/// Where the required links read on which the `unseen` variables depend.
+fn reached<'a>(links: &[Link<'a>], mut unseen: Vec<&'a Variable>) -> FxHashSet<Scope<'a>> {
     let mut uses = FxHashMap::<_, Vec<_>>::default();
     for (index, link) in links.iter().enumerate() {
         link.variables.iter().for_each(|&variable| uses.entry(variable).or_default().push(index));
@@ -91,13 +63,13 @@ fn reached<'a>(links: &[Link<'a>], mut unseen: Vec<&'a Variable>) -> FxHashSet<(
         }
     }
     let reached = reached.into_iter().map(|index| &links[index]);
-    reached.filter_map(|link| Some((link.scope?, link.is_optional, link.is_whole))).collect()
+    reached.filter(|link| !link.is_optional).filter_map(|link| link.scope).collect()
 }
 
 /// Leaves out each side of a `UNION` that binds fewer of the `wanted` variables than the other.
 fn links_of<'a>(pattern: &'a GraphPattern, scope: Scope<'a>, wanted: &[&Variable]) -> Vec<Link<'a>> {
     let within = |inner| links_of(inner, scope, wanted);
-    let computed = |variables| vec![Link { variables, scope: None, is_optional: false, is_whole: false }];
+    let computed = |variables| vec![Link { variables, scope: None, is_optional: false }];
     let (mut links, more) = match pattern {
         GraphPattern::Bgp { patterns } if patterns.is_empty() => return Vec::new(),
         GraphPattern::Bgp { .. } | GraphPattern::Path { .. } => {
@@ -105,12 +77,7 @@ fn links_of<'a>(pattern: &'a GraphPattern, scope: Scope<'a>, wanted: &[&Variable
             if let Some(NamedNodePattern::Variable(graph)) = scope {
                 variables.push(graph);
             }
-            return vec![Link {
-                variables,
-                scope: Some(scope),
-                is_optional: false,
-                is_whole: any_triple(pattern).is_some(),
-            }];
+            return vec![Link { variables, scope: Some(scope), is_optional: false }];
         }
         GraphPattern::Graph { name, inner } => return links_of(inner, Some(name), wanted),
         GraphPattern::Join { left, right } => (within(left), within(right)),

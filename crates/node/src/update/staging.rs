@@ -17,7 +17,7 @@ use super::attempt::{
 };
 use super::changes::Changes;
 use super::transfer::target_of;
-use super::whole_graphs::{GraphCopy, WholeGraphs};
+use super::whole_graphs::{FOLLOWED_MAX, GraphCopy, WholeGraphs};
 use super::{UpdateRequest, flows, graph_name, reads, template, transfer};
 use crate::Node;
 
@@ -26,9 +26,8 @@ use crate::Node;
 pub(super) struct Trail {
     /// From the first one with a missing source on.
     steps: Vec<Step>,
-    has_failed_load: bool,
     cleared: FxHashSet<GraphTarget>,
-    /// What a `DELETE` names, unless it rewrites that graph in place.
+    /// What a `DELETE` names.
     reduced: FxHashSet<GraphTarget>,
     /// The second graph has lost whatever the first does not have.
     trimmed: FxHashSet<(GraphName, GraphTarget)>,
@@ -36,12 +35,16 @@ pub(super) struct Trail {
     expected: FxHashSet<GraphTarget>,
     /// The graphs that have drawn on another, until they are cleared.
     supplied: FxHashSet<GraphTarget>,
+    /// The graphs that had lost all their triples when they were filled. A large copy hides that afterwards.
+    emptied: FxHashSet<GraphName>,
+    /// Those that were checked for that, and that no `DELETE` has named since.
+    checked: FxHashSet<GraphName>,
 }
 
 /// One operation, which reads its sources, then clears, and then fills.
 struct Step {
     cleared: Vec<GraphTarget>,
-    fills: Vec<(Source, GraphName, Destination)>,
+    fills: Vec<(Source, GraphName)>,
 }
 
 /// What a graph was to be filled from.
@@ -49,7 +52,7 @@ enum Source {
     FailedLoad(NamedNode),
     Copy(GraphName, Content),
     /// Triples are selected or computed. Only a failed `LOAD` is followed through that.
-    Selection(GraphName, Content),
+    Selection(GraphName),
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -57,16 +60,6 @@ enum Content {
     Triples,
     RightlyEmpty,
     Missing,
-}
-
-/// What had become of a graph's own triples by the time it was to be filled.
-#[derive(Clone, Copy)]
-enum Destination {
-    Intact,
-    Reduced,
-    /// Deletes that select triples have happened to find all.
-    Emptied,
-    Cleared,
 }
 
 #[derive(Clone, Copy)]
@@ -79,9 +72,7 @@ enum Missing<'a> {
 /// Whether an incomplete source has taken the place of a graph's own triples.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Replaces {
-    No,
-    /// They were deleted afterwards.
-    IfOnlyNewTriplesStay,
+    IfCleared,
     IfEmptied,
     Yes,
 }
@@ -93,13 +84,20 @@ impl Trail {
 
     pub fn note_deletes(&mut self, data: &[GroundQuad]) {
         let graphs = FxHashSet::from_iter(data.iter().map(|quad| &quad.graph_name));
-        self.reduced.extend(graphs.into_iter().map(|graph| graph.clone().into()));
+        graphs.into_iter().for_each(|graph| self.note_reduced(graph.clone().into()));
+    }
+
+    fn note_reduced(&mut self, target: GraphTarget) {
+        match name_of(&target) {
+            Some(graph) => _ = self.checked.remove(&graph),
+            None => self.checked.retain(|graph| !covers(&target, graph)),
+        }
+        self.reduced.insert(target);
     }
 
     /// The `destination` has not been emptied, or the update would have failed already.
     pub fn note_failed_load(&mut self, document: &NamedNode, destination: &GraphName) {
-        self.has_failed_load = true;
-        let fill = (Source::FailedLoad(document.clone()), destination.clone(), Destination::Intact);
+        let fill = (Source::FailedLoad(document.clone()), destination.clone());
         self.note(Step { cleared: Vec::new(), fills: vec![fill] });
     }
 
@@ -148,8 +146,7 @@ pub(super) async fn follow(
     if request.update.operations.len() == 1 && copies.is_empty() {
         return Ok(());
     }
-    let (mut cleared, flows) = (whole.cleared_by(delete), flows::flows_of(insert, clause, using));
-    let (mut sources, mut supplied) = (Vec::new(), Vec::new());
+    let (mut cleared, mut fills) = (whole.cleared_by(delete), Vec::new());
     for GraphCopy { from, to, is_excluded, may_be_empty } in copies {
         // The default graph is drained into one that has had another source.
         let is_inbox = from == GraphName::DefaultGraph
@@ -166,37 +163,35 @@ pub(super) async fn follow(
         } else {
             seen.trail.content_without_triples(&from)
         };
-        sources.push((Source::Copy(from, content), to));
+        fills.push((Source::Copy(from, content), to));
     }
-    for flow in flows.iter().filter(|flow| !flow.is_optional && flow.from != flow.to) {
-        supplied.extend((!flow.is_note).then(|| flow.to.clone()));
-        if let (true, Some(from), Some(to)) =
-            (seen.trail.has_failed_load, name_of(&flow.from), name_of(&flow.to))
-        {
-            let has_triples = may_have_triples(node, request, &from, changes, seen).await?;
-            let content = if has_triples { Content::Triples } else { Content::RightlyEmpty };
-            sources.push((Source::Selection(from, content), to));
+    let targets = FxHashSet::from_iter(insert.iter().map(|quad| target_of(&quad.graph_name)));
+    let needed = flows::needed_by(clause, using);
+    if seen.trail.has_missing_source() {
+        // A graph that gives no term can still decide whether there is any solution.
+        let selections = needed.iter().filter_map(name_of).take(FOLLOWED_MAX).flat_map(|from| {
+            targets.iter().filter_map(name_of).map(move |to| (Source::Selection(from.clone()), to))
+        });
+        fills.extend(selections.take(FOLLOWED_MAX));
+        let destinations = FxHashSet::from_iter(fills.iter().map(|(_, to)| to));
+        for to in destinations {
+            let may_be_emptied = match can_examine(request, to, changes) {
+                true => is_emptied(node, request, to, changes, seen).await?,
+                false => any_covers(&seen.trail.reduced, to),
+            };
+            seen.trail.emptied.extend(may_be_emptied.then(|| to.clone()));
+            seen.trail.checked.insert(to.clone());
         }
     }
-
-    // A graph that is refilled from its own triples has not lost them.
-    cleared.retain(|target| !flows.iter().any(|flow| flow.is_whole && flow.stays_in(target)));
-    let is_removal = |target: &GraphTarget| !flows.iter().any(|flow| !flow.is_note && flow.stays_in(target));
     seen.trail.cleared.extend(cleared.iter().cloned());
-    seen.trail.reduced.extend(delete.iter().map(|quad| target_of(&quad.graph_name)).filter(is_removal));
+    delete.iter().for_each(|quad| seen.trail.note_reduced(target_of(&quad.graph_name)));
     seen.trail.trimmed.extend(whole.trimmed_by(delete));
-    let mut fills = Vec::new();
-    for (source, to) in sources {
-        let destination = destination(node, request, &to, changes, seen).await?;
-        fills.push((source, to, destination));
-    }
 
     // A graph that may get some of its triples back still lacks what it lacked.
-    let targets = FxHashSet::from_iter(insert.iter().map(|quad| target_of(&quad.graph_name)));
     cleared.retain(|it| name_of(it).map_or(targets.is_empty(), |graph| !any_covers(&targets, &graph)));
     seen.trail.note(Step { cleared, fills });
-    seen.trail.supplied.extend(supplied);
-    seen.trail.expected.extend(targets.difference(&flows::needed_by(clause, using)).cloned());
+    seen.trail.supplied.extend(flows::supplied_by(insert, clause, using));
+    seen.trail.expected.extend(targets.difference(&needed).cloned());
     Ok(())
 }
 
@@ -215,31 +210,10 @@ pub(super) async fn follow_skipped(
         && (!can_examine(request, to, changes)
             || has_solution(node, request, &any_triple_of(to), changes, seen).await?);
     let source = Source::Copy(from.clone(), seen.trail.content_without_triples(from));
-    let fills = Vec::from_iter((!stays_whole).then(|| (source, to.clone(), Destination::Intact)));
+    let fills = Vec::from_iter((!stays_whole).then(|| (source, to.clone())));
     let cleared = Vec::from_iter((kind == Transfer::Move).then(|| from.clone().into()));
     seen.trail.note(Step { cleared, fills });
     Ok(())
-}
-
-/// This is asked before `graph` is filled, since a large copy hides it afterwards.
-async fn destination(
-    node: &Arc<Node>,
-    request: &UpdateRequest,
-    graph: &GraphName,
-    changes: &mut Changes,
-    seen: &mut Seen,
-) -> Result<Destination> {
-    Ok(if is_cleared(request, graph, changes, seen) {
-        Destination::Cleared
-    } else if !any_covers(&seen.trail.reduced, graph) {
-        Destination::Intact
-    } else if seen.trail.has_missing_source()
-        && (!can_examine(request, graph, changes) || is_emptied(node, request, graph, changes, seen).await?)
-    {
-        Destination::Emptied
-    } else {
-        Destination::Reduced
-    })
 }
 
 /// The graphs that are incomplete after the `steps`, and why.
@@ -253,14 +227,14 @@ async fn lacks_after<'a>(
     let mut lacks = FxHashMap::<&GraphName, (Missing<'_>, Replaces)>::default();
     for Step { cleared, fills } in steps {
         let mut arriving = Vec::new();
-        for (source, to, destination) in fills {
+        for (source, to) in fills {
             let (from, content, is_copy) = match source {
                 Source::FailedLoad(document) => {
-                    arriving.push((to, Missing::Document(document), Replaces::No));
+                    arriving.push((to, Missing::Document(document), Replaces::IfCleared));
                     continue;
                 }
                 Source::Copy(from, content) => (from, *content, true),
-                Source::Selection(from, content) => (from, *content, false),
+                Source::Selection(from) => (from, Content::Triples, false),
             };
             let inherited = match (lacks.get(from).map(|&(missing, _)| missing), is_copy) {
                 (None, _) | (Some(Missing::Graph(_)), false) => None,
@@ -271,14 +245,14 @@ async fn lacks_after<'a>(
             };
             let own = (content == Content::Missing).then_some(Missing::Graph(from));
             let Some(missing) = inherited.or(own) else { continue };
-            let replaces = match (destination, missing, content == Content::Triples) {
+            let replaces = match content {
                 _ if seen.trail.trimmed.contains(&(from.clone(), to.clone().into())) => Replaces::Yes,
-                (Destination::Cleared, ..) => Replaces::Yes,
+                Content::Triples => Replaces::IfEmptied,
+                _ if matches!(missing, Missing::Document(_)) && seen.trail.emptied.contains(to) => {
+                    Replaces::Yes
+                }
                 // A queue whose items all happen to be deleted is not replaced by its empty inbox.
-                (_, Missing::Graph(_), false) | (Destination::Intact, _, false) => Replaces::No,
-                (Destination::Emptied, ..) => Replaces::Yes,
-                (Destination::Reduced, ..) => Replaces::IfEmptied,
-                (Destination::Intact, ..) => Replaces::IfOnlyNewTriplesStay,
+                Content::RightlyEmpty | Content::Missing => Replaces::IfCleared,
             };
             arriving.push((to, missing, replaces));
         }
@@ -305,15 +279,17 @@ pub(super) async fn refuse_loss(
     let steps = std::mem::take(&mut seen.trail.steps);
     for (graph, (missing, replaces)) in lacks_after(&steps, node, request, changes, seen).await? {
         let is_replaced = match replaces {
-            Replaces::No => false,
-            Replaces::Yes => true,
-            Replaces::IfEmptied | Replaces::IfOnlyNewTriplesStay => {
-                any_covers(&seen.trail.reduced, graph)
-                    && can_examine(request, graph, changes)
-                    && is_emptied(node, request, graph, changes, seen).await?
-                    && (replaces == Replaces::IfEmptied
-                        || may_have_triples(node, request, graph, changes, seen).await?)
+            _ if is_cleared(request, graph, changes, seen) => true,
+            Replaces::IfCleared => false,
+            Replaces::IfEmptied if seen.trail.emptied.contains(graph) => true,
+            Replaces::IfEmptied if can_examine(request, graph, changes) => {
+                is_emptied(node, request, graph, changes, seen).await?
             }
+            // Deletes whose outcome cannot be seen may have taken all.
+            Replaces::IfEmptied => {
+                !seen.trail.checked.contains(graph) && any_covers(&seen.trail.reduced, graph)
+            }
+            Replaces::Yes => true,
         };
         if is_replaced && may_lose_triple(node, request, graph, changes, seen).await? {
             let (source, advice) = match missing {

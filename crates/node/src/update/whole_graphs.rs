@@ -312,7 +312,7 @@ fn value_of<'a>(names: &Names<'a>, variable: &Variable) -> Option<&'a NamedNode>
     names.iter().find(|(named, _)| *named == variable).map(|&(_, iri)| iri)
 }
 
-pub(super) fn any_triple(pattern: &GraphPattern) -> Option<[&Variable; 3]> {
+fn any_triple(pattern: &GraphPattern) -> Option<[&Variable; 3]> {
     let GraphPattern::Bgp { patterns } = pattern else { return None };
     let [TriplePattern { subject, predicate, object }] = &patterns[..] else { return None };
     variables_of(subject, predicate, object)

@@ -141,8 +141,7 @@ pub fn fails_to_refill(update: &Update, store: &Dataset, original: &Dataset, tra
                 if is_missing && kept.graph(&to).is_empty() && original.graph(&to).iter().any(is_at_stake) {
                     return true;
                 }
-                let was_emptied = kept.graph(&to).is_empty();
-                steps.extend((!is_itself).then_some(Step::Added { from, to, is_missing, was_emptied }));
+                steps.extend((!is_itself).then_some(Step::Added { from, to, is_missing }));
                 is_skipped = is_missing;
             }
         }

@@ -18,8 +18,6 @@ pub(super) enum Step {
         from: GraphName,
         to: GraphName,
         is_missing: bool,
-        /// None of the original triples of `to` was left by then.
-        was_emptied: bool,
     },
 }
 
@@ -67,7 +65,7 @@ impl Trail {
         let mut lost = original.iter().filter(|&quad| !updated.contains(quad));
         lost.any(|quad| {
             self.kept.graph(quad.graph_name).is_empty()
-                && self.lacks_part(&quad.graph_name.into_owned(), self.steps.len(), original, Some(updated))
+                && self.lacks_part(&quad.graph_name.into_owned(), self.steps.len(), original)
         })
     }
 
@@ -77,24 +75,16 @@ impl Trail {
         since_clear.any(|step| matches!(step, Step::Filled(filled) if filled == graph))
     }
 
-    /// Looks back from the step `end` to the last clear of `graph`. With the `updated` store, only a part counts that
-    /// was to take the place of the original triples: they had gone before it, or its own triples have outlasted them.
-    fn lacks_part(
-        &self,
-        graph: &GraphName,
-        end: usize,
-        original: &Dataset,
-        updated: Option<&Dataset>,
-    ) -> bool {
+    /// Looks back from the step `end` to the last clear of `graph`.
+    fn lacks_part(&self, graph: &GraphName, end: usize, original: &Dataset) -> bool {
         let is_staging =
             |it: &GraphName| original.graph(it).is_empty() || self.steps.iter().any(|step| step.clears(it));
         let mut since_clear =
             self.steps[..end].iter().enumerate().rev().take_while(|(_, step)| !step.clears(graph));
         since_clear.any(|(index, step)| match step {
-            Step::Added { from, to, is_missing, was_emptied } if to == graph => {
-                updated.is_none_or(|store| *was_emptied || !is_missing && !store.graph(to).is_empty())
-                    && (*is_missing && !self.was_filled(from, index)
-                        || is_staging(from) && self.lacks_part(from, index, original, None))
+            Step::Added { from, to, is_missing } if to == graph => {
+                *is_missing && !self.was_filled(from, index)
+                    || is_staging(from) && self.lacks_part(from, index, original)
             }
             _ => false,
         })
