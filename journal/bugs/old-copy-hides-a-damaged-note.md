@@ -22,7 +22,7 @@ A start writes a new note, which would hide the third case. So it first saves th
 
 **Rejected.** To ignore such a copy would bring back refused writes, and [stop the cluster](most-voters-lose-both-ends.md), after one fault.
 
-**Cost.** A voter that has lost its note amid a write has no sound log for a recovery until it has caught up, and needs room for that file to start. If its log is cut back to match the old copy, the folder is [an old disk](cuts-that-leave-no-trace.md).
+**Cost.** A voter that has lost its note amid a write has no sound log for a recovery until it has caught up. Without room for that file it [doubts the entries](lone-copy-on-a-full-disk.md). If its log is cut back to match the old copy, the folder is [an old disk](cuts-that-leave-no-trace.md).
 
 **Tests.** log: `a_copy_vouches_for_no_note_that_has_more_than_one_write_behind_its_record`. replicas: `an_old_copy_of_a_lost_note_lets_no_recovery_drop_a_write_unasked`, which fails without the fix, and
 `a_voter_that_went_on_from_the_copy_of_its_note_is_no_doubt_once_it_has_caught_up`. They replace the expected failure `an_old_copy_does_not_pass_for_a_note_that_is_gone`. That asked for a verdict from the copy alone, without a log, and so could never pass beside the tests of a current copy.

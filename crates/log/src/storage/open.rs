@@ -141,9 +141,14 @@ fn scan_and_set_aside(disk: &Disk, on_damage: OnDamage) -> Result<Scan> {
     if scan.note.is_last_record_cut() {
         scan.doubted = scan.doubted.max(last);
     }
-    // Nor will it show that it was made from the copy.
-    if let Some(last) = scan.unwitnessed() {
-        write_unwitnessed(disk, last)?;
+    // Nor will it show that it was made from the copy. A full disk takes no new file, but the note has room for a doubt.
+    if let Some(entry) = scan.unwitnessed()
+        && let Err(error) = write_unwitnessed(disk, entry)
+    {
+        if disk.free_bytes()? >= RESERVE_BYTES {
+            return Err(error);
+        }
+        scan.doubted = scan.doubted.max(entry.index);
     }
     // The note is about to be made to fit the log. Nothing would then keep the hint from vouching for overruled entries.
     if scan.has_rival_of_synced_entry() {

@@ -554,6 +554,31 @@ fn a_deposed_leader_that_lost_its_note_has_one_again_once_its_many_entries_are_o
 }
 
 #[test]
+fn a_leader_that_lost_its_last_records_amid_a_write_starts_on_a_full_disk() {
+    sim::run(1, async |world| {
+        let (mut cluster, _, _) = crash_with(world, 0, true).await;
+        restart_all(&mut cluster).await;
+        assert_comes_back(&cluster, 0).await;
+        let old = cluster.leader();
+        cluster.world.isolate(old);
+        let noted_bytes = cluster.world.disk(old).contents()[NOTE].len();
+        let _ = tokio::time::timeout(SECOND / 2, cluster.append(old, Record::Write(insert(100)))).await;
+        (0..3).for_each(|node| cluster.world.kill(node));
+        cluster.world.disk(old).edit(NOTE, |note| note[noted_bytes..].fill(0));
+        // The edit has also taken the room that the note holds in advance.
+        cluster.world.start(old).disk.open(NOTE).unwrap().allocate(1 << 20).unwrap();
+        cluster.world.disk(old).set_capacity(Some(0));
+        cluster.world.heal();
+        restart_all(&mut cluster).await;
+        sleep(10 * SECOND).await;
+        cluster.log(old).read_commit().await.unwrap();
+        cluster.world.kill(old);
+        let report = hexad_log::recovery::inspect(&cluster.world.start(old).disk).unwrap();
+        assert!(report.has_note && report.doubted <= report.known_committed);
+    });
+}
+
+#[test]
 fn a_note_that_cannot_be_read_is_set_aside_before_its_copy_replaces_it() {
     sim::run(1, async |world| {
         let (mut cluster, _, _) = crash_with(world, 0, true).await;
