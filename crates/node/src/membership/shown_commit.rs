@@ -57,6 +57,13 @@ pub(crate) fn read(disk: &Disk, epoch: Epoch) -> Result<Shown> {
     Ok(bytes.as_chunks().0.iter().filter_map(|found| decode(epoch, found)).max().unwrap_or_default())
 }
 
+/// Gives a folder that has no such file one to overwrite, in case its disk is full by the first commit. This blocks.
+pub(crate) fn begin(disk: &Disk, epoch: Epoch) -> Result<()> {
+    let file = disk.create(FILE)?;
+    file.append(&entry(epoch, Shown::default()))?;
+    file.sync()
+}
+
 fn write(disk: &Disk, epoch: Epoch, shown: Shown) -> Result<()> {
     if append(disk, epoch, shown) == Ok(true) {
         return Ok(());

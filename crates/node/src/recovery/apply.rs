@@ -185,6 +185,7 @@ impl Plan {
         }
         disk.remove_dir(WORK_FOLDER)?;
         STOP_NOTES.into_iter().chain(COMMIT_NOTES).try_for_each(|name| disk.remove(name))?;
+        shown_commit::begin(disk, self.epoch)?;
         disk.create(MARK_FILE)?.sync()?;
         disk.sync_dir("")?;
         current.identity.clone().recovered_into(self.epoch, self.recovery.clone(), format).write(disk)?;
