@@ -27,6 +27,6 @@ Either the full voter's note gets that new meaning, in every scan and recovery, 
 **A narrower limit,** found by reading: a voter that must remove a deposed leader's entries gives up its reserve for a moment, in which another program can take it.
 
 **Another is fixed (J53).** A voter that was killed between the sync of an entry and that of its note wrote its last segment into a new file when it started, and on a full disk ran no voter. It now writes those bytes over themselves
-(log: `a_voter_that_was_killed_at_any_step_of_a_write_starts_on_a_full_disk`). A segment with a torn end still takes room.
+(log: `a_voter_that_was_killed_at_any_step_of_a_write_starts_on_a_full_disk`). A segment with a torn end [still takes room](torn-segment-on-a-full-disk.md).
 
 **Test.** log: `a_voter_that_was_left_behind_on_a_full_disk_helps_to_replace_the_leader`, which is expected to fail.
