@@ -11,26 +11,26 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 | U5, U1 | fixed |
 | T9, T2 | fixed |
 | T10 | fixed, except for parts that 0.2.0 wrote |
-| J16 | fixed, except that an up-to-date copy that writes and backs up first takes the place. Left to try: once the original is refused, restores demand `--at` |
+| J16 | fixed, except that an up-to-date copy that writes and backs up first is restored until the original has been refused |
 | X1, J3, V5 | fixed |
-| X21, X22 | fixed, also for [staging graphs](X21-staging-graph.md), except for six other spellings of a copy |
-| J5, J12, J13, J14, J15 | fixed, except for J13 in an argument that was cut. Left to try: the flag that pipes need |
+| X21, X22 | fixed, also for [staging graphs](X21-staging-graph.md), except for [some sources that the guard does not follow](X21-replaced-or-rewritten.md) |
+| J5, J12, J13, J14, J15 | fixed, except for J13 in an argument that was cut: tried, and not adopted |
 | J29, O2, J79 | fixed |
-| J1, U8, U7, U9, J11, J17, J7, J18 | J1, U8, U7, U9, J11 and J17 are fixed, the last not on a full disk. J7 is open for a stalled disk, and one that has been full since 0.2.0. J18 is partly fixed. Both have an expected failure |
+| J1, U8, U7, U9, J11, J17, J7, J18 | J1, U8, U7, U9, J11 and J17 are fixed. J7 is open for a stalled disk (tried, and failed) and for a new node whose disk is full (not tried). J18 is partly fixed. Each has an expected failure |
 | J8, J10, J19, J20, and J6's loss | checked by reading: the arguments hold, and J19 was fixed already. J8's window is 1 s, not 20. J20's loss of tags and history is fixed |
 
 ## 2. An answer is wrong
 
 | bugs | state |
 | --- | --- |
-| U6, J6, J23, U4, T6, R5, S11 | fixed from format 16 on. For J23, a recovery still counts from its clock |
-| X2 | fixed for comparisons and `SERVICE`. For a tag that is joined, aggregated or concatenated: tried, and undone, since that fix deleted data |
+| U6, J6, J23, U4, T6, R5, S11 | fixed from format 16 on. Since J23's fix, a second recovery can count lower than the first |
+| X2 | fixed for comparisons and `SERVICE`. Of the other deletes, some now get a 400, and some still delete too much. For a tag that is joined, aggregated or concatenated: tried, and undone, since that fix deleted data |
 | Q1, Z1, Z2, Q2, Q3 | fixed |
 | J21, J25, J26 | fixed, with the limits in their files. J25 only from format 16 on |
 | Q4, J22, J33 | Q4 and J33 are fixed. J22 is fixed unless the first page is costly to find; a fix for that was tried, and made `LIMIT 10` time out |
-| S3, S13, J28, V3, R9 | S3, V3 and R9 are fixed. S13 and J28 are partly fixed |
+| S3, S13, J28, V3, R9 | S3, V3 and R9 are fixed, and S13 but for JWTs and later tokens. J28's remainder is not reproduced |
 | W4 to W7, W15, W16 | fixed |
-| J30 to J32, J100 | J30 and J32 are partly fixed. J31 is reproduced: it has no fix for `LOAD`, and for `SERVICE` a count is left to try. J100 is not reproduced in eight runs, and its likeliest cause is fixed |
+| J30 to J32, J100 | J30 and J32 are partly fixed; a further fix of J30 is undone, and one of J32's `--lenient` is left to try. J31 is fixed for a `SERVICE` that caps its rows, and open for other cuts and `LOAD`. J100 is not reproduced in eight runs, and its likeliest cause is fixed |
 
 ## 3. A door is open, or erased text stays
 
@@ -42,7 +42,7 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 | S12, J41, S6 | fixed |
 | S4, S9, S14, S17 | fixed |
 | J34, R4, R6, R7 | J34, R4 and R7 are fixed. R6 is partly fixed |
-| J37, J43, J44 | J37 is fixed. J44 is fixed for the machine's role. J43 and J44's open load are reproduced, and no fix was tried |
+| J37, J43, J44 | J37 and J43 are fixed, and J44 for the machine's role. J44's open load is reproduced, and no fix was tried |
 
 ## 4. The cluster stops, hangs, or passes its memory
 
@@ -67,8 +67,8 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 | X6 to X9, Z5 to Z8, S10 | fixed, except for S10 in a form of over 16 KiB |
 | W8 to W14, W17 to W20 | fixed; W9 only partly |
 | J78, J80 to J82 | J78 is fixed, J82 mostly, and J81 partly. J80 is reproduced |
-| J83 to J95, J109 | J84 and J109 are fixed; the graph's shape passed once, outside CI. J88, J90 and J91 are [judged and restored](../replaced-tests.md), and J94 partly. The others are not begun |
-| J96 to J99, J101 to J108 | not begun |
+| J83 to J95, J109 | J84 and J109 are fixed; the graph's shape passed once, outside CI. J88, J90 and J91 are [judged and restored](../replaced-tests.md), and J94 partly. J86, J87 and J93 are [not reproduced](tests-on-busy-cores.md). The others are not begun |
+| J96 to J99, J101 to J108 | [J101 is explained, and J96, J98, J102 and J107 are not reproduced](J96-to-J108-leads.md) in short runs. J99 is unsettled. J103 to J106 and J108 are not begun |
 
 ## Found since
 
@@ -104,43 +104,55 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 | the loosened tests | [Queries get a 429 before a second has passed](refused-before-a-second.md). | tried, and failed |
 | the fix of refusals | A committed write was called refused. An expired JWT's 403 was kept. | fixed. Format 15 keeps no refusals |
 | the fix of staging graphs | A copy to itself lost a graph, and sound updates were refused. | that fix is undone |
-| the fix of staging graphs | A `DELETE WHERE` and an `INSERT … WHERE` from a missing graph empty a graph. | open, as part of X21 |
+| the fix of staging graphs | A `DELETE WHERE` and an `INSERT … WHERE` from a missing graph empty a graph. | fixed |
 | the fixes of backups and keys | Overlapping backups filled a skipped number. A new parent folder stayed. A keyed `POST` waited behind mirrors. | fixed |
 | the third fix of X2 | Three clean-ups deleted too much, a `SERVICE` lost rows, and look-ups timed out. | that fix is undone |
 | the fixes of pages and search | A status told of hidden IRIs. Pages and a keyed repeat broke across an upgrade. Lucene forms were read as words. | fixed, except for unusual fields in capitals |
 | the fixes of `SERVICE` | Since each spelling has its own request, a join with blank nodes loses rows at an endpoint that cuts answers. | fixed |
-| the second fixes of backups | Since 0c5cfe56, a slow backup outranks a later one by the command of 0.2.0. Keep the first number unless a later entry names this cluster. | fixed for two backups, and open for three |
+| the second fixes of backups | Since 0c5cfe56, a slow backup outranks a later one by the command of 0.2.0. Keep the first number unless a later entry names this cluster. | fixed for two backups. For three: tried, and undone |
 | the fix of J49 | `Claim::is_of` takes a writer that reads the same pattern for the turn's owner. New: writers that are held back fill a small node's memory for requests. | fixed |
 | the fixes of recovery | Growth stuck under an old leader. A write applied twice behind a proxy. J21's old script still failed. | fixed |
 | the fixes of access | Upgrades at once gave out different keys. | fixed |
 | the fixes of access | `hexad certificates` refuses an authority with two DCs or OUs. | fixed |
-| the operator's tools | [Before the upgrade, both epochs of a recovery acknowledged writes](recovery-with-different-keys.md) if their keys differed. | fixed. A recovered side that is upgraded still cannot hear of later writes |
+| the operator's tools | [Before the upgrade, both epochs of a recovery acknowledged writes](recovery-with-different-keys.md) if their keys differed. | fixed. A recovered side that is upgraded still cannot hear of later writes: tried, and not adopted |
 | the operator's tools | An order that stood gave exit 1. A restore stopped at its own abort. | fixed |
 | the core | A keyed write of eleven minutes never committed. A broken body denied a commit. A form's timeout gave a false 504. The revert of no write said "Committed". | fixed |
 | clients | A search missed katakana in a compound. `REGEX` and `IN` missed `en-GB`. | the first is fixed, and the second partly |
 | the fixes of large updates | One that works long before its first change gets no turn. One that has shrunk waits for its own. | not begun |
-| the fixes of the log | A full disk ended a replica's copy of itself, and its zone recovered nothing. | tried, and undone |
-| the fixes of the log | Reads stop if two voters' notes give I/O errors, or are torn on full disks. | not begun |
-| fresh seeds | [A founder on a full disk counts as one that lost its log](founder-on-a-full-disk.md). | not begun |
-| the fixes of recovery | New: a rebuilt side needed too much room, two recoveries after an undo shared numbers, and an old `last-synced` hid damage. A revert got a false 409, and a revoked token came back. | fixed, except for an old `last-synced` beside a missing note. The revert's fix is undone |
+| the fixes of the log | A full disk ended a replica's copy of itself, and its zone recovered nothing. | fixed at the second attempt |
+| the fixes of the log | Reads stop if two voters' notes give I/O errors, or are torn on full disks. | fixed |
+| fresh seeds | [A founder on a full disk counts as one that lost its log](founder-on-a-full-disk.md). | fixed |
+| the fixes of recovery | New: a rebuilt side needed too much room, two recoveries after an undo shared numbers, and an old `last-synced` hid damage. A revert got a false 409, and a revoked token came back. | fixed, but the revert's fix is undone |
 | the fixes of purge | New: a recovered old disk lost a hub's rows. A large update told of hidden terms, and conflicted with itself. A streamed patch got a 422. | fixed |
-| the second fix of X21 | New: two ways round the guard, and needless 400s. An update with a hole committed its `DROP`. Seven more spellings of a copy. | fixed, except for six spellings |
+| the second fix of X21 | New: two ways round the guard, and needless 400s. An update with a hole committed its `DROP`. Seven more spellings of a copy. | fixed |
 | the fixes of answers | The filter for `INF` broke sound joins, and `SUM` disagreed with `+`. | both fixes are undone |
 | CI | [Slow voters held an election](election-after-a-slow-spell.md). | one of two causes is fixed |
 | CI | Seed 52 of `bulk_loads_reach_all_copies` passed its 90 s on 56b41e4a: a zone's four nodes all copied from the same few lenders. | lenders are now dealt out. That also redraws the seed |
-| the fixes of connections and keys | Behind a TCP proxy, a node stays away for 8 s after a cut. A long keyed upload gets a 504 although its twin has committed. | not begun |
-| the third fix of X21 | [New: two ways round the guard, and needless 400s](remainders-of-the-second-fixes.md). | not begun |
-| the second fixes of purge and `SERVICE` | [New: a damaged old disk cannot be recovered, a 409 and a 422](remainders-of-the-second-fixes.md). | not begun |
+| the fixes of connections and keys | Behind a TCP proxy, a node stays away for 8 s after a cut. A long keyed upload gets a 504 although its twin has committed. | the first is fixed, and the second not begun |
+| the third fix of X21 | [New: two ways round the guard, and needless 400s](remainders-of-the-second-fixes.md). | the two ways are closed. A fix of the 400s let losses through, and is undone |
+| the second fixes of purge and `SERVICE` | [New: a damaged old disk cannot be recovered, a 409 and a 422](remainders-of-the-second-fixes.md). | the 422 is fixed, and so is the recovery unless all three of the object's orderings are lost. A fix of the 409 is undone |
+| CI | [A revert timed out once](revert-timed-out-in-ci.md). | not reproduced but with slowed syncs. The test now keeps its files in memory |
+| CI | [A test read the folder of a node that had not yet stopped](pause-returns-too-early.md). | fixed by reading |
+| the core | The refused revert of an idle commit unblocked earlier reverts. | fixed |
+| clients | [Pages over two `SERVICE`s' blank nodes lost rows](pages-of-remote-blank-nodes.md). A search after another predicate of its list found nothing. | fixed |
+| the fix of J31 | New: [`SILENT` hid a cap, and a clean-up deleted everything](silent-service-at-its-cap.md). The probe uses up a rate limit. An `ASK` over a capped answer gets a 400. | fixed; partly fixed; not begun |
+| the fix of J43 | New: Qt programs got a 403. | fixed |
+| the fix of J17 | Another node's full disk raised a zone's base. [A set-aside folder lost a load's files](set-aside-folder-needs-a-loads-files.md). | fixed, but not tried for shards that have split or moved since |
+| the fixes of the log's notes | New: a crash passed for a lost note, a voter was never rebuilt, a sound folder was refused, and [one full disk stopped reads](lone-copy-on-a-full-disk.md). | fixed |
+| the fixes of the log's notes | [A disk that was full since a recovery forgot what it showed](full-disk-since-a-recovery.md). [A torn segment on a full disk stops reads](torn-segment-on-a-full-disk.md). | fixed; not begun |
+| the fix for forked copies | New: a shared number hid a backup. Copies that finished at once went unseen. | that part is undone; fixed |
+| the fourth fix of X21 | [New: three ways round the guard, and three needless 400s](X21-replaced-or-rewritten.md). Large graphs passed it. | fixed, except for two of the 400s |
 
 ## Leads
 
-- The refused revert of an idle commit unblocks earlier reverts, although its 400 says that nothing changed.
-- **By reading:** a stranger who joined in format 15 is handed the key at the upgrade. A restore carries no idempotency keys. Errors of `read_nameless` are swallowed. A slow body whose key was just refused gets a 504.
+- **By reading:** a stranger who joined in format 15 is handed the key at the upgrade. A restore carries no idempotency keys. A slow body whose key was just refused gets a 504.
 - A slow download still gets purged text after `hexad purge` has returned. After a purge, a node with an empty disk answers 503 while it copies.
-- `DROP ALL; LOAD SILENT <missing> INTO GRAPH <new>` empties the store. Joins with Virtuoso differ where it respells `true` or `7.25e0`.
+- Joins with Virtuoso differ where it respells `true` or `7.25e0`.
 - Writes now stall if a voter has no file descriptors left. `hexad certificates` cannot parse an Ed25519 authority with a multi-valued name.
-- `a_replica_syncs_nothing_of_a_term_whose_start_is_not_saved` failed with `HEXAD_SEEDS=9`.
+- `a_replica_syncs_nothing_of_a_term_whose_start_is_not_saved` fails with the seeds 54, 55 and 95, where it expects refused writes that a recovery does not bring back.
+- **By reading:** after a quarantine, a set-aside copy may erase itself. `first_overruled` ignores earlier terms. A damaged `unwitnessed` reads as 0.
+- Some refusals of `recover` mix commit numbers with positions. One run stalled for two minutes after a zone was killed during a split.
 - The test of shapes does not cover the enum `Function`. No test covers J16 with a copy of a running node.
 - `scripts/many-loaders` miscounts commits across an election. `cluster up --nodes` counts retired machines when it chooses a zone.
-- A stopping node once logged "cannot rename contested.json.tmp". Two calls of `give_way` may race.
-- On cores that were five to ten times overloaded, the `COPY` of ten million triples passed its 60 s (J50), and six tests of `algebra`, `hostile_queries` and `memory` failed after a minute or more.
+- An independent reader found fixes left to try, each at a cost: a 503 for what a stalled disk has not noted (J7), and noting the rules of JWTs (S13).
+- On cores that were five to ten times overloaded, the `COPY` of ten million triples passed its 60 s (J50), and six tests of `algebra`, `hostile_queries` and `memory` failed after a minute or more. Those of the last two now have 600 s.
