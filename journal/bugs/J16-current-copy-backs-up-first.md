@@ -9,6 +9,7 @@
 - **Fix of the rest.** Once the original has been refused, the fork is known. It leaves a note, and restores then ask for `--at`.
   A manifest holds its history's numbering, so that a copy which is merely behind leaves none. The note outlasts later backups, or two nightly jobs would clear and set it in turn.
 - **Its independent test** found two gaps, both closed: copies that finished at once left no note, nor did most refusals in format 15. There a copy with more commits is still not refused at all, since both count alike.
-  It also limits the argument above to exact clones. A move to another machine could be seen, and refused until the operator confirms it. That was not tried.
+  A second test found that an idle copy still passed if it finished at once, so the check now goes by commits, not by last writes.
+  The first also limits the argument above to exact clones. A move to another machine could be seen, and refused until the operator confirms it. That was not tried.
 - **Cost.** 0.2.0 cannot read the manifests of format 16. A forgotten copy that takes writes stops plain restores until the note is deleted. A manifest grows with each election.
 - **Tests.** `a_restore_asks_which_backup_only_if_two_copies_each_have_a_write_of_their_own` and `fixed/J16-copies-back-up-at-once.py`. For what has no fix, `J16-current-copy-backs-up-first.py`, which is expected to fail.

@@ -25,7 +25,7 @@ Virtuoso 7.2.5.1 was run with `ResultSetMaxRows=100`, on 2,496 triples. Each ans
 - **Cost.** One more request for each query, endpoint and node, and again when an answer outgrows the last product. It has about as many solutions as the answer, of one number each. A whole answer of exactly the cap fails if the data grows before its count.
 - **What remains.** An endpoint that fails on the product is believed, or those with SPARQL 1.0 or a limit on the rate of requests would break. A cap of one is not sought. A cut by time or bytes that leaves a well-formed document has no fixed length, and looks like data that changes.
 - **Its independent test** found [a loss with `SILENT`](silent-service-at-its-cap.md), and two further costs:
-  - The further request used up a limit of two a second, so the next `SERVICE` failed. A request now waits for a short `Retry-After` (`a_request_waits_if_the_test_for_a_cap_has_used_up_the_rate`). A limit with a longer one, or none, is still reached sooner than before, and `SILENT` hides that as any 429.
+  - The further request used up a limit of two a second, so the next `SERVICE` failed. A request now waits for a short `Retry-After` (`a_request_waits_if_the_test_for_a_cap_has_used_up_the_rate`). A limit with a longer one, or none, is still reached sooner than before, and `SILENT` hides one with none.
   - An `ASK` or a small `LIMIT` over a cut answer gets a 400, as it always did with Virtuoso's header (`J31-part-of-a-cut-answer-is-enough.py`, expected to fail). The operator does not know that a part would do. The check stays, since a wrong answer is worse than a refusal.
 
 A `LOAD` whose URL shows its query is not checked. A cap counts solutions, which a graph does not show, and `http.load_from` may allow only that URL.

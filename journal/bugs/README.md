@@ -136,11 +136,13 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 | the core | The refused revert of an idle commit unblocked earlier reverts. | fixed |
 | clients | [Pages over two `SERVICE`s' blank nodes lost rows](pages-of-remote-blank-nodes.md). A search after another predicate of its list found nothing. | fixed |
 | the fix of J31 | New: [`SILENT` hid a cap, and a clean-up deleted everything](silent-service-at-its-cap.md). The probe uses up a rate limit. An `ASK` over a capped answer gets a 400. | fixed; partly fixed; not begun |
-| the fix of J43 | New: Qt programs got a 403. | fixed |
+| the fix of J43 | New: Qt programs and QGIS got a 403. | fixed |
 | the fix of J17 | Another node's full disk raised a zone's base. [A set-aside folder lost a load's files](set-aside-folder-needs-a-loads-files.md). | fixed, but not tried for shards that have split or moved since |
 | the fixes of the log's notes | New: a crash passed for a lost note, a voter was never rebuilt, a sound folder was refused, and [one full disk stopped reads](lone-copy-on-a-full-disk.md). | fixed |
 | the fixes of the log's notes | [A disk that was full since a recovery forgot what it showed](full-disk-since-a-recovery.md). [A torn segment on a full disk stops reads](torn-segment-on-a-full-disk.md). | fixed; not begun |
 | the fix for forked copies | New: a shared number hid a backup. Copies that finished at once went unseen. | that part is undone; fixed |
+| the second fixes of answers and backups | New: `SILENT` hid a 429 that the probe had caused, and a URL switched the guard of tags off. An idle copy's backup could win a race. | the first is fixed only for a 429 with `Retry-After`, the second by undoing, and the third is fixed. No independent test has tried these |
+| the second fixes of answers and backups | [Pages that are ordered by `BNODE(…)` miss rows](pages-ordered-by-new-blank-nodes.md). | not begun |
 | the fourth fix of X21 | [New: three ways round the guard, and three needless 400s](X21-replaced-or-rewritten.md). Large graphs passed it. | fixed, except for two of the 400s |
 
 ## Leads

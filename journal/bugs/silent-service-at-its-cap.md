@@ -8,3 +8,4 @@
 - **Test.** federation: `silent_does_not_turn_a_cut_answer_into_a_delete_of_every_row`. `an_answer_that_is_cut_without_a_sign_fails` had demanded the empty solution, and now demands the 400.
 - **Cost.** A query with `SILENT` that got its own rows unjoined now gets a 400.
 - **Unchanged.** An endpoint that is down, refuses or runs out of time has failed. There the standard demands the empty solution, also in a delete.
+- **The second independent test** showed the same loss once the probe had used up an endpoint's quota. `SILENT` now hides no 429 with a `Retry-After`, at the cost that such a query fails. A bare 429 stays hidden, as `silent_does_not_mix_requests_that_worked_with_requests_that_failed` demands, so `probe-uses-up-a-quota.py` is expected to fail. The probe stays, since a cut answer that passes for whole is worse. The test is `silent_does_not_hide_a_rate_that_stays_used_up`.

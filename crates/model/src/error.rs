@@ -78,7 +78,7 @@ pub enum Error {
     /// The past snapshot that was asked for is no longer kept.
     #[error("{0}")]
     Gone(String),
-    /// A `SERVICE` works, but has cut its answer at its limit on solutions, which `SILENT` must not hide. It leaves that
+    /// A `SERVICE` works, but has reached its limit on solutions or requests, which `SILENT` must not hide. It leaves that
     /// operator as [`Error::Invalid`], and so is never sent.
     #[error("{0}")]
     #[serde(skip)]

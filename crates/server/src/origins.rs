@@ -82,8 +82,9 @@ impl Origins {
 /// names no platform.
 fn is_browser(headers: &HeaderMap) -> bool {
     let name = header_text(headers, header::USER_AGENT).unwrap_or_default();
+    let names_platform = name.split_once(' ').is_some_and(|(_, rest)| rest.starts_with('('));
     name.starts_with("Mozilla/")
-        && (name.contains('(') && headers.contains_key(header::ACCEPT_LANGUAGE)
+        && (names_platform && headers.contains_key(header::ACCEPT_LANGUAGE)
             || header_text(headers, header::ACCEPT).is_some_and(|types| types.starts_with("image/")))
 }
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""If a copy's manifest appears while the original writes its own, a plain restore must ask which is meant."""
+"""If even an idle copy's manifest appears while the original writes its own, a plain restore must ask which is meant."""
 import shutil
 import subprocess
 
@@ -10,10 +10,10 @@ from harness import expect, main, wait_until
 def case(cluster):
     place, original, aside = (cluster.scratch / name for name in ("place", "original", "aside"))
     start_small(cluster)
+    insist(cluster, "INSERT DATA { :s :is :shared }")
     cluster.down()
     shutil.copytree(cluster.folder(1), original)
     cluster.up()
-    insist(cluster, "INSERT DATA { :s :is :trial }")
     cluster.hexad("backup", "--files", place, check=True)
     (of_copy,) = place.glob("*.manifest")
     of_copy.rename(aside)

@@ -73,7 +73,10 @@ fn a_browser_without_sec_fetch_site_must_name_a_known_page() {
 
 #[test]
 fn a_program_with_the_default_headers_of_qt_is_no_browser() {
-    get(&Cluster::start(1), ASK, &[("User-Agent", "Mozilla/5.0"), ("Accept-Language", "en,*")]).ok();
+    let cluster = Cluster::start(1);
+    for name in ["Mozilla/5.0", "Mozilla/5.0 QGIS/32216/Debian GNU/Linux 12 (bookworm)"] {
+        get(&cluster, ASK, &[("User-Agent", name), ("Accept-Language", "en,*")]).ok();
+    }
 }
 
 #[test]

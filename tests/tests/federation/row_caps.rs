@@ -59,8 +59,13 @@ fn start(mut endpoint: Endpoint) -> (Cluster, String, Receiver<String>) {
         solutions.take(endpoint.cap).for_each(|solution| reply.serialize(&solution.unwrap()).unwrap());
         socket.write_all(&reply.finish().unwrap()).unwrap();
     });
+    let (cluster, service) = node_beside(&web);
+    (cluster, service, received)
+}
+
+fn node_beside(web: &str) -> (Cluster, String) {
     let cluster = Cluster::builder().nodes(1).set("http.services", &format!("['{web}/']")).start();
-    (cluster, format!("SERVICE <{web}/>"), received)
+    (cluster, format!("SERVICE <{web}/>"))
 }
 
 #[test]
@@ -135,4 +140,17 @@ fn a_request_waits_if_the_test_for_a_cap_has_used_up_the_rate() {
     let silent = service.replace("SERVICE", "SERVICE SILENT");
     let query = format!("SELECT * {{ {service} {{ ?s <urn:p> ?a }} {silent} {{ ?s <urn:p> ?b }} }}");
     assert_eq!(cluster.select(1, &query).len(), 25);
+}
+
+#[test]
+fn silent_does_not_hide_a_rate_that_stays_used_up() {
+    let web = web_server(|mut visit| {
+        _ = write!(visit.socket, "HTTP/1.0 429 Too Many Requests\r\nRetry-After: 60\r\n\r\n");
+    });
+    let (cluster, service) = node_beside(&web);
+    cluster.update(1, "INSERT DATA { <urn:s> <urn:q> 1 }").ok();
+    let silent = service.replace("SERVICE", "SERVICE SILENT");
+    let pattern = format!("?s <urn:q> ?o {silent} {{ ?s <urn:p> ?o }}");
+    let reply = cluster.update(1, &format!("DELETE {{ ?s <urn:q> ?o }} WHERE {{ {pattern} }}"));
+    assert_eq!((reply.status, cluster.select(1, "SELECT * { ?s ?p ?o }").len()), (400, 1));
 }

@@ -45,7 +45,7 @@ const REQUEST_BRANCHES_MAX: usize = 128;
 pub trait Federation: Send + Sync + 'static {
     /// Runs a `SELECT`, and gives the named `columns` of its answer a piece at a time, with fresh blank nodes. The
     /// pieces count only if the stream ends without an error. `reserve` is told the memory that it needs, whenever that
-    /// changes. A failure that `SILENT` may hide is [`Error::Invalid`], and a cut at the endpoint's limit is [`Error::Capped`].
+    /// changes. A failure that `SILENT` may hide is [`Error::Invalid`], and one at the endpoint's limits is [`Error::Capped`].
     fn select<'a>(
         &'a self,
         endpoint: &'a str,

@@ -140,11 +140,12 @@ fn lexical_form(expr: &Expr) -> Option<&str> {
     }
 }
 
-/// Its words after any `@` that look like tags.
+/// Its words after any `@`, if all of them look like tags.
 fn tags_in(text: &str) -> impl Iterator<Item = &str> {
     let end = text.rsplit('@').next().unwrap_or(text);
     let words = end.split(|it: char| !it.is_alphanumeric() && !"-_".contains(it));
-    words.map(|it| it.trim_matches(['-', '_'])).filter(|it| looks_like_tag(it))
+    let words = words.map(|it| it.trim_matches(['-', '_'])).filter(|it| !it.is_empty());
+    words.clone().all(looks_like_tag).then_some(words).into_iter().flatten()
 }
 
 /// Capitals may be only where they are usual, as in `zh-Hant-TW`.

@@ -105,6 +105,12 @@ impl Endpoints {
         );
         reserve(form.len())?;
         let response = self.post_within_rate(endpoint, url, form.into()).await?;
+        if response.status() == StatusCode::TOO_MANY_REQUESTS
+            && response.headers().contains_key(header::RETRY_AFTER)
+        {
+            let refusal = refusal_of(response).await;
+            return Err(Error::Capped(format!("SERVICE <{endpoint}> failed: it answered {refusal}")));
+        }
         if !response.status().is_success() || response.status() == StatusCode::PARTIAL_CONTENT {
             return Err(failed(&format!("it answered {}", refusal_of(response).await)));
         }

@@ -197,14 +197,10 @@ impl<'a> Catalog<'a> {
         own.filter(|it| is_later(it.commit) && !earlier.entries.contains(it)).map(|it| it.number).min()
     }
 
-    /// The last writes of the backups with this id that `earlier` lacks.
-    pub fn last_writes_since(
-        &self,
-        earlier: &Self,
-        RandomId(cluster_id): RandomId,
-    ) -> BTreeSet<CommitNumber> {
+    /// The commits of the backups with this id that `earlier` lacks.
+    pub fn commits_since(&self, earlier: &Self, RandomId(cluster_id): RandomId) -> BTreeSet<CommitNumber> {
         let own = self.entries.iter().filter(|it| it.cluster_id == Some(cluster_id));
-        own.filter(|it| !earlier.entries.contains(it)).map(|it| it.last_write).collect()
+        own.filter(|it| !earlier.entries.contains(it)).map(|it| it.commit).collect()
     }
 
     pub async fn note_restore(&self, cluster_id: RandomId) -> Result<()> {

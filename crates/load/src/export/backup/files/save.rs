@@ -72,7 +72,7 @@ pub fn save(cluster: &Cluster, place: &Place, quiet: bool) -> Result<()> {
     let number =
         now.number_of_overtaker(&catalog, cluster.id(), is_later).unwrap_or(now.next_number(has_parted));
     cluster.runtime.block_on(catalog.add(&manifest, cluster.id(), number, timeline.number_of(last_write)))?;
-    check_no_copy_finished_too(cluster, place, now, timeline.number_of(last_write))?;
+    check_no_copy_finished_too(cluster, place, now, manifest.commit)?;
     progress.finish_and_clear();
     if !quiet {
         println!(
@@ -104,22 +104,22 @@ fn check_no_copy_finished_too(
     cluster: &Cluster,
     place: &Place,
     before: &Catalog<'_>,
-    own_last_write: CommitNumber,
+    own_commit: CommitNumber,
 ) -> Result<()> {
     let now = cluster.runtime.block_on(Catalog::find(place))?;
-    let mut last_writes = now.map(|now| now.last_writes_since(before, cluster.id())).unwrap_or_default();
-    last_writes.remove(&own_last_write);
-    if last_writes.is_empty() {
+    let mut commits = now.map(|now| now.commits_since(before, cluster.id())).unwrap_or_default();
+    commits.remove(&own_commit);
+    if commits.is_empty() {
         return Ok(());
     }
     let latest_commit = cluster.ask_anyone(&ReadCommit)?;
     let timeline = &cluster.fetch_layout(latest_commit)?.timeline;
-    if last_writes.iter().all(|&it| timeline.commit_of(&SnapshotName::Number(it), latest_commit).is_ok()) {
+    if commits.iter().all(|&it| timeline.commit_of(&SnapshotName::Number(it), latest_commit).is_ok()) {
         return Ok(());
     }
     cluster.runtime.block_on(before.note_fork(cluster.id()))?;
     Err(Error::Invalid(format!(
-        "a copy of this cluster, with writes of its own, has backed up to {} at the same time, so a restore from there \
+        "a copy of this cluster has backed up to {} at the same time, so a restore from there \
          now needs --at. Give each its own place",
         place.name
     )))
