@@ -144,9 +144,11 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 | the second fixes of answers and backups | New: `SILENT` hid a 429 that the probe had caused, and a URL switched the guard of tags off. An idle copy's backup could win a race. | the first is fixed only for a 429 with `Retry-After`, the second by undoing, and the third is fixed. No independent test has tried these |
 | the second fixes of answers and backups | [Pages that are ordered by `BNODE(…)` miss rows](pages-ordered-by-new-blank-nodes.md). | not begun |
 | the fourth fix of X21 | [New: three ways round the guard, and three needless 400s](X21-replaced-or-rewritten.md). Large graphs passed it. | fixed, except for two of the 400s |
+| the fifth fix of X21 | [New: a way round the guard, and five needless 400s. More spellings](X21-last-finds.md). | not begun |
 
 ## Leads
 
+- **bd6add68, aea282f3 and 8b96aa3f were only read by their tester.** After a split, a set-aside folder may still lose a load's files. A report that is 5 s old may let a base rise. One silent replica may block a full disk's relief, and ended loads may pile up.
 - **By reading:** a stranger who joined in format 15 is handed the key at the upgrade. A restore carries no idempotency keys. A slow body whose key was just refused gets a 504.
 - A slow download still gets purged text after `hexad purge` has returned. After a purge, a node with an empty disk answers 503 while it copies.
 - Joins with Virtuoso differ where it respells `true` or `7.25e0`.

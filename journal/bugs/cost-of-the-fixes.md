@@ -45,3 +45,20 @@ The same method, now that the commit log [syncs one more file](J25-torn-note-bri
 On the quiet host, the median write is 2.8 ms slower, write p99 2.9 ms and the median query 0.8 ms. Except for query p99, every run after is worse there than every run before.
 The first series mixes the fixes' cost with the host's load. But writes were slower in each of its pairs too, so the cost may be greater on a busy machine. All 14 runs kept up and met all limits.
 At 28a44299 the median write had lost 1.4 ms. Half of the growth since comes from faster runs before, and the further sync was not measured alone. Nor was a disk with slower syncs.
+
+## 1e4bca27 (before) against 66c7dde7 (after)
+
+The same method, in one series on a quiet host.
+
+| run | query p50 | query p99 | write p50 | write p99 | CPU per query | errors | checked / wrong | host wait |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before 1 | 3.36 | 31.9 | 15.80 | 35.8 | 12.57 | 0 | 546 / 0 | 0.10 |
+| after 1 | 3.98 | 32.1 | 17.72 | 38.8 | 12.95 | 0 | 554 / 0 | 0.09 |
+| before 2 | 3.75 | 33.1 | 16.74 | 37.4 | 13.04 | 0 | 564 / 0 | 0.22 |
+| after 2 | 4.39 | 31.5 | 18.63 | 40.8 | 13.82 | 0 | 554 / 0 | 0.10 |
+| before 3 | 3.47 | 32.7 | 16.11 | 36.1 | 12.45 | 0 | 563 / 0 | 0.10 |
+| after 3 | 3.96 | 30.8 | 17.61 | 37.7 | 12.70 | 0 | 549 / 0 | 0.10 |
+| change of median | +15% | -4% | +10% | +7% | +3% | | | |
+
+The median query is 0.5 ms slower, the median write 1.6 ms and write p99 2.6 ms. For these three, every run after is worse than every run before. For query p99 and CPU the ranges overlap, though CPU rose in each pair. Every run kept up and met all limits.
+The cost reads lower than at 56b41e4a (+25% and +18% for the median query and write), but about two thirds of that difference comes from slower runs before, and the runs after overlap on both figures, so it shows no gain. These are three short runs each on a small graph. Which fix causes the cost was not measured.
