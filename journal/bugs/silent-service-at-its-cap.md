@@ -7,5 +7,18 @@
 - **Not chosen.** Undoing the check leaves the loss with Virtuoso, and lets a `MINUS` over a cut answer delete again.
 - **Test.** federation: `silent_does_not_turn_a_cut_answer_into_a_delete_of_every_row`. `an_answer_that_is_cut_without_a_sign_fails` had demanded the empty solution, and now demands the 400.
 - **Cost.** A query with `SILENT` that got its own rows unjoined now gets a 400.
-- **Unchanged.** An endpoint that is down, refuses or runs out of time has failed. There the standard demands the empty solution, also in a delete.
-- **The second independent test** showed the same loss once the probe had used up an endpoint's quota. `SILENT` now hides no 429 with a `Retry-After`, at the cost that such a query fails. A bare 429 stays hidden, as `silent_does_not_mix_requests_that_worked_with_requests_that_failed` demands, so `probe-uses-up-a-quota.py` is expected to fail. The probe stays, since a cut answer that passes for whole is worse. The test is `silent_does_not_hide_a_rate_that_stays_used_up`.
+
+## The probe used up a quota
+
+- **Found by** the second independent test. An endpoint allowed two requests a minute. The probe for a cap took one, `SILENT` hid the next one's 429, and the delete hit all 200 rows.
+- **Cause.** To the standard a `SERVICE` is one call. hexad makes several: batches of values, probes, and all of them again after a conflict. So a failure may be its own doing.
+- **First attempt.** `SILENT` hides no 429 with a `Retry-After` (`silent_does_not_hide_a_rate_that_stays_used_up`). That left a bare 429, and the 503 or 403 that other limiters send.
+- **Fix.** An update's queries name the endpoints that have failed silently. If its changes have a delete or a clear, it commits only if each of those is out of reach: not allowed, or taking no connection. A single call would have failed there too. Nothing new is sent between nodes.
+- **Not chosen.**
+  - A list of statuses: a limiter can send any, or close the connection.
+  - Refusing only if the endpoint has answered this update before: the probe of an earlier update or query, on any node, uses up the same quota.
+  - Ignoring `SILENT` in updates: that refuses those that filter the unjoined rows out, and those whose endpoint is down.
+  - No probe: a cut answer that passes for whole deletes too, under a `MINUS`.
+- **Tests.** federation: `a_quota_that_the_test_for_a_cap_has_used_up_costs_no_triple`, and `a_delete_goes_on_without_a_silent_endpoint_that_is_out_of_reach` for what must stay.
+- **Cost.** An update that deletes now gets a 400 also if the endpoint is really broken but takes connections, as behind a proxy, and even if the delete does not depend on it. That departs from the standard, on the safe side. A `HEAD` goes to each failed endpoint.
+- **Unchanged.** Queries, and updates that only insert, get the empty solution. So does a delete whose endpoint is down, and a firewall that enforces a quota by refusing connections looks just like that.

@@ -40,7 +40,7 @@ mod rows;
 mod worker;
 
 pub use budget::Limits;
-pub use engine::{AnswerSink, Attempt, Engine, Explain};
+pub use engine::{AnswerSink, Attempt, Engine, Explain, Outcome};
 pub use operator::Federation;
 pub use planner::StagesSoFar;
 pub use protocol::Stall;

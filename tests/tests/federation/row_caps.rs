@@ -20,19 +20,31 @@ struct Endpoint {
     headers: &'static str,
     /// The number of the request that gets a 429, from 1.
     limited_request: Option<usize>,
+    /// How many requests it answers, and the whole reply to each later one.
+    quota: (usize, &'static str),
 }
 
-const CAPPED: Endpoint =
-    Endpoint { triples: 60, growth: 0, cap: 37, refused_words: &[], headers: "", limited_request: None };
+const CAPPED: Endpoint = Endpoint {
+    triples: 60,
+    growth: 0,
+    cap: 37,
+    refused_words: &[],
+    headers: "",
+    limited_request: None,
+    quota: (usize::MAX, ""),
+};
 
 /// Gives a node, the start of a `SERVICE`, and the queries that the endpoint gets.
 fn start(mut endpoint: Endpoint) -> (Cluster, String, Receiver<String>) {
     let (queries, received) = channel();
     let mut requests = 0;
     let web = web_server(move |Visit { body, mut socket, .. }| {
+        requests += 1;
+        if requests > endpoint.quota.0 {
+            return write!(socket, "{}", endpoint.quota.1).unwrap_or(());
+        }
         let query = percent_encoding::percent_decode(&body["query=".len()..]).decode_utf8().unwrap();
         queries.send(query.to_string()).ok();
-        requests += 1;
         if endpoint.limited_request == Some(requests) {
             return write!(socket, "HTTP/1.0 429 Too Many Requests\r\nRetry-After: 1\r\n\r\n").unwrap_or(());
         }
@@ -153,4 +165,55 @@ fn silent_does_not_hide_a_rate_that_stays_used_up() {
     let pattern = format!("?s <urn:q> ?o {silent} {{ ?s <urn:p> ?o }}");
     let reply = cluster.update(1, &format!("DELETE {{ ?s <urn:q> ?o }} WHERE {{ {pattern} }}"));
     assert_eq!((reply.status, cluster.select(1, "SELECT * { ?s ?p ?o }").len()), (400, 1));
+}
+
+#[test]
+fn a_quota_that_the_test_for_a_cap_has_used_up_costs_no_triple() {
+    for refusal in [
+        "HTTP/1.0 429 No\r\n\r\n",
+        "HTTP/1.0 503 No\r\n\r\n",
+        "HTTP/1.0 403 No\r\n\r\n",
+        "HTTP/1.0 200 OK\r\n\r\nNo",
+        "",
+    ] {
+        let (cluster, service, _) = start(Endpoint { triples: 5, quota: (2, refusal), ..CAPPED });
+        let ours = String::from_iter((0..100).map(|n| format!("<urn:s> <urn:q> {n} . ")));
+        cluster.update(1, &format!("INSERT DATA {{ {ours} }}")).ok();
+        let (iri, pattern) = (&service["SERVICE ".len()..], "{ ?s <urn:p> ?o }");
+        let (silent, delete) = (format!("SERVICE SILENT {iri} {pattern}"), "DELETE { ?s <urn:q> ?o } WHERE");
+        let mark = format!("INSERT {{ ?s <urn:old> ?o }} WHERE {{ ?s <urn:q> ?o {silent} }}");
+        // The first uses the quota up between two of its own calls.
+        for update in [
+            format!("{delete} {{ ?s <urn:q> ?o {{ {silent} }} UNION {{ {silent} }} }}"),
+            format!("{delete} {{ ?s <urn:q> ?o {silent} }}"),
+            format!("{delete} {{ {silent} ?s <urn:q> ?o }}"),
+            format!("{delete} {{ ?s <urn:q> ?o FILTER EXISTS {{ {silent} }} }}"),
+            format!("{delete} {{ ?s <urn:q> ?o VALUES ?at {{ {iri} }} SERVICE SILENT ?at {pattern} }}"),
+            format!("{mark}; DELETE WHERE {{ ?s <urn:old> ?o ; <urn:q> ?o }}"),
+            format!("CLEAR DEFAULT; INSERT {{ ?s <urn:q> ?o }} WHERE {{ {silent} }}"),
+        ] {
+            let reply = cluster.update(1, &update);
+            let rows = cluster.select(1, "SELECT * { ?s ?p ?o }").len();
+            assert_eq!((reply.status, rows), (400, 100), "{refusal}{update}: {}", reply.text());
+            assert!(reply.text().contains(iri), "{}", reply.text());
+        }
+
+        // Those that delete nothing go on.
+        let guarded = format!("?s <urn:q> ?o SERVICE SILENT {iri} {{ ?s <urn:p> ?x }} FILTER(?x = ?o)");
+        cluster.update(1, &format!("{delete} {{ {guarded} }}")).ok();
+        cluster.update(1, &mark).ok();
+        assert_eq!(cluster.select(1, "SELECT * { ?s ?p ?o }").len(), 200);
+    }
+}
+
+#[test]
+fn a_delete_goes_on_without_a_silent_endpoint_that_is_out_of_reach() {
+    // Nothing can listen on port 0, and the other endpoint is not allowed.
+    let (cluster, _) = node_beside("http://127.0.0.1:0");
+    for endpoint in ["http://127.0.0.1:0/", "urn:elsewhere"] {
+        cluster.update(1, "INSERT DATA { <urn:s> <urn:q> 1 }").ok();
+        let pattern = format!("?s <urn:q> ?o OPTIONAL {{ SERVICE SILENT <{endpoint}> {{ ?s <urn:p> ?x }} }}");
+        cluster.update(1, &format!("DELETE {{ ?s <urn:q> ?o }} WHERE {{ {pattern} }}")).ok();
+        assert!(cluster.select(1, "SELECT * { ?s ?p ?o }").is_empty());
+    }
 }

@@ -52,6 +52,16 @@ pub struct Attempt<'a> {
     pub now_unix_ms: i64,
     /// Whether each node runs one of its tasks at a time, since an earlier attempt was [crowded](hexad_model::Error::Crowded).
     pub takes_turns: bool,
+    /// Whether it is to list its [`Outcome::hidden_failures`].
+    pub names_hidden_failures: bool,
+}
+
+/// What an attempt gives besides its rows.
+pub struct Outcome {
+    /// If one was asked for.
+    pub explanation: Option<serde_json::Value>,
+    /// The endpoints that have failed under a `SERVICE SILENT`.
+    pub hidden_failures: Vec<String>,
 }
 
 impl Attempt<'_> {

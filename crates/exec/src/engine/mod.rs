@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 pub use self::answer::AnswerSink;
 use self::answer::{AnySink, answer};
-pub use self::attempt::{Attempt, Explain};
+pub use self::attempt::{Attempt, Explain, Outcome};
 use crate::budget::Limits;
 use crate::dispatch::{Dispatcher, Ending};
 use crate::operator::Federation;
@@ -48,12 +48,12 @@ impl Engine {
         }))
     }
 
-    /// Gives the explanation, if one was asked for. Dropping the future stops the attempt on every node.
+    /// Dropping the future stops the attempt on every node.
     pub fn run<'a>(
         &'a self,
         attempt: Attempt<'a>,
         sink: &'a mut impl AnswerSink,
-    ) -> BoxFuture<'a, Result<Option<serde_json::Value>>> {
+    ) -> BoxFuture<'a, Result<Outcome>> {
         self.run_boxed(attempt, sink)
     }
 
@@ -62,15 +62,11 @@ impl Engine {
         &'a self,
         attempt: Attempt<'a>,
         sink: &'a mut dyn AnySink,
-    ) -> BoxFuture<'a, Result<Option<serde_json::Value>>> {
+    ) -> BoxFuture<'a, Result<Outcome>> {
         Box::pin(self.coordinate(attempt, sink))
     }
 
-    async fn coordinate(
-        &self,
-        mut attempt: Attempt<'_>,
-        sink: &mut dyn AnySink,
-    ) -> Result<Option<serde_json::Value>> {
+    async fn coordinate(&self, mut attempt: Attempt<'_>, sink: &mut dyn AnySink) -> Result<Outcome> {
         let header = attempt.begin(&self.worker);
         let ending = Ending::new(self.worker.clone(), header.clone());
         let Attempt { job, program, commit, layout, overlay, .. } = attempt;
@@ -108,9 +104,13 @@ impl Engine {
                 Some(Box::pin(planner.analyze(started_at.elapsed())).await?)
             }
         };
+        let hidden_failures = match attempt.names_hidden_failures && program.has_service {
+            true => Box::pin(planner.hidden_failures()).await?,
+            false => Vec::new(),
+        };
         planner.finish()?;
         anchor.inspect(|anchor| self.constants.remember_anchor(anchor));
-        Ok(explanation)
+        Ok(Outcome { explanation, hidden_failures })
     }
 
     /// Makes `changes` available to queries. Their request holds `request_bytes` of this node's query memory,
@@ -122,6 +122,12 @@ impl Engine {
     /// Lets `SERVICE` reach other endpoints. Only the first call counts.
     pub fn federate(&self, federation: impl Federation) {
         self.worker.federation.get_or_init(|| Box::new(federation));
+    }
+
+    /// See [`Federation::is_out_of_reach`]. It is not known while the node starts.
+    pub async fn is_out_of_reach(&self, endpoint: &str) -> bool {
+        let Some(federation) = self.worker.federation.get() else { return false };
+        federation.is_out_of_reach(endpoint).await
     }
 
     pub fn tasks_running(&self) -> usize {

@@ -3,13 +3,16 @@
 //! To the standard, a `SERVICE` is one call to each endpoint. Here it may be many requests, and may be evaluated for several
 //! parts of the rows. So with `SILENT` all of them must count as having worked, or all as having failed.
 
-use hexad_model::{Error, Id, Result};
+use std::collections::BTreeSet;
+
+use hexad_model::{Error, Id, Result, TermParts};
 use hexad_plan::{Service, TieBreakers, Var, VarSet};
 use hexad_sparql::{Expr, Function};
 use rustc_hash::FxHashMap;
 
 use super::{Fragment, Planner, RequiredProperties};
 use crate::physical::{Call, JoinKind, Op, Operand};
+use crate::rows::Batch;
 
 /// Whether each `SERVICE SILENT`, known by its address, has failed at each endpoint that it has called.
 pub(super) type SilentFailures = FxHashMap<(usize, Id), bool>;
@@ -147,6 +150,26 @@ impl Planner<'_> {
             }
         }
         Ok(())
+    }
+
+    /// The IRIs of the endpoints whose failure `SILENT` has hidden, sorted.
+    pub async fn hidden_failures(&self) -> Result<Vec<String>> {
+        let failed = self.silent_failures.iter().filter(|&(_, &has_failed)| has_failed);
+        let ids = Vec::from_iter(failed.map(|(&(_, endpoint), _)| endpoint));
+        let (rows, mut start) = (Batch::blank(ids.len()).bind([(0, ids)]), 0);
+        let (mut iris, mut bytes, mut grant) = (BTreeSet::new(), 0, self.context.grant());
+        while start < rows.len {
+            let terms = self.context.terms(&rows, &[0], start).await?;
+            for term in terms.rows.clone().filter_map(|row| terms.get(0, row)) {
+                if let TermParts::Iri(iri) = term.parts() {
+                    bytes += iri.len();
+                    grant.reserve_required(bytes, "the endpoints that have failed")?;
+                    iris.insert(iri.to_owned());
+                }
+            }
+            start = terms.rows.end;
+        }
+        Ok(Vec::from_iter(iris))
     }
 
     /// Whether any row has a blank node for one of `vars`.

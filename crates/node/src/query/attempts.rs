@@ -12,7 +12,7 @@ use std::time::{Duration, SystemTime};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use hexad_exec::{AnswerSink, Attempt, StagesSoFar, Stall};
+use hexad_exec::{AnswerSink, Attempt, Outcome, StagesSoFar, Stall};
 use hexad_log::ReadPoint;
 use hexad_model::{AnswerRows, Cause, Error, Layout, NodeId, Result};
 use hexad_plan::Program;
@@ -238,12 +238,19 @@ impl Query<'_> {
             stages_so_far: self.stages_so_far.clone(),
             now_unix_ms,
             takes_turns,
+            names_hidden_failures: self.request.is_part_of_update(),
         };
         let outcome = self.node.queries.engine.run(attempt, &mut sink).await;
         if outcome.is_ok() {
             sink.claim().await;
         }
-        (number, outcome.map(|explain| Answer { sink: sink.sink, commit, explain }))
+        let answer = |Outcome { explanation, hidden_failures }| Answer {
+            sink: sink.sink,
+            commit,
+            explain: explanation,
+            hidden_failures,
+        };
+        (number, outcome.map(answer))
     }
 
     /// Decides whether a stall is worth another attempt, and gives that attempt's plan.

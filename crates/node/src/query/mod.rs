@@ -71,6 +71,8 @@ pub struct Answer<S> {
     pub sink: S,
     pub commit: Commit,
     pub explain: Option<serde_json::Value>,
+    /// The endpoints that have failed under a `SERVICE SILENT`. Only the queries of updates list them.
+    pub hidden_failures: Vec<String>,
 }
 
 pub(crate) struct Queries {
@@ -379,6 +381,10 @@ impl Node {
     /// Lets `SERVICE` reach other endpoints. Only the first call counts.
     pub fn federate(&self, federation: impl Federation) {
         self.queries.engine.federate(federation);
+    }
+
+    pub(crate) async fn is_out_of_reach(&self, endpoint: &str) -> bool {
+        self.queries.engine.is_out_of_reach(endpoint).await
     }
 
     /// The tasks of queries, from any node, that are running here.

@@ -1,5 +1,6 @@
 //! One run through a request's operations, ending in one try to commit.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -36,6 +37,8 @@ pub(super) struct Seen {
     snapshot: Option<Commit>,
     patterns: Vec<ReadPattern>,
     pub trail: Trail,
+    /// The endpoints that have failed under a `SERVICE SILENT`.
+    hidden_failures: BTreeSet<String>,
 }
 
 pub(super) async fn run(
@@ -74,7 +77,7 @@ pub(super) async fn run(
         let limit = (!precondition.needs_digest()).then_some(1);
         let new_digest = || Ok(GraphDigest::default());
         let digest =
-            view.probing().select_into(&pattern, &triple_variables(), false, limit, new_digest).await?;
+            view.probing().select_into(&pattern, &triple_variables(), false, limit, new_digest).await?.sink;
         if !precondition.holds(&digest) {
             return Err(Error::PreconditionFailed);
         }
@@ -102,6 +105,13 @@ pub(super) async fn run(
             }
         }
         tokio::task::consume_budget().await;
+    }
+    if !seen.hidden_failures.is_empty()
+        && changes.removes_any()
+        && let Err(error) = Box::pin(require_out_of_reach(node, &seen.hidden_failures)).await
+    {
+        confirm_reads(node, seen, &changes, request).await?;
+        return Err(error);
     }
 
     let Changes { terms, clears, deletes, inserts, allowance, spooled, .. } = changes;
@@ -264,7 +274,7 @@ async fn run_operation(
             };
             let needs_distinct =
                 !templates.counts_duplicates() && !filling::are_distinct(pattern, &templates.variables);
-            let (filling, patterns) = futures::try_join!(
+            let (answer, patterns) = futures::try_join!(
                 view.select_into(pattern, &templates.variables, needs_distinct, None, || Ok(Filling::new(
                     &fill
                 ))),
@@ -274,7 +284,8 @@ async fn run_operation(
             seen.patterns.extend(patterns);
             // Its overlay takes memory that the new changes may need.
             drop(view);
-            let filled = filling.finish().await?;
+            seen.hidden_failures.extend(answer.hidden_failures);
+            let filled = answer.sink.finish().await?;
             changes.spooled.spool = fill.spool.into_inner();
             let solutions = match filled {
                 Filled::Held(solutions) => solutions,
@@ -303,6 +314,20 @@ async fn run_operation(
         }
     }
     Ok(index + 1)
+}
+
+/// A `SERVICE` that has failed silently joins with every row. An endpoint that is up may have failed only because hexad's
+/// requests, of this update or of an earlier one, have used up a quota. No status shows that for sure.
+async fn require_out_of_reach(node: &Node, endpoints: &BTreeSet<String>) -> Result<()> {
+    for endpoint in endpoints {
+        if !node.is_out_of_reach(endpoint).await {
+            return Err(Error::Invalid(format!(
+                "SERVICE SILENT <{endpoint}> failed although it takes connections, and this update would delete \
+                 without its answer; try again later, leave out SILENT to see why, or leave out the SERVICE to go on without it"
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// How much memory the changes of the operation at `index` may take before they are spooled.

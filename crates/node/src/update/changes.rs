@@ -127,6 +127,10 @@ impl Changes {
         self.account()
     }
 
+    pub fn removes_any(&self) -> bool {
+        !self.clears.is_empty() || !self.deletes.is_empty() || self.spooled.has_deletes
+    }
+
     /// The graphs that are cleared by their name, or have a quad deleted.
     pub fn reduced_named_graphs(&self) -> Vec<NamedNode> {
         let cleared = self.clears.iter().filter_map(|target| match target {

@@ -73,7 +73,7 @@ impl Existence {
         if let Some(witness) = witness.as_mut().filter(|_| effort.counted_triples_max > 1) {
             let limit = Some(effort.counted_triples_max);
             let count = || view.select_into(&pattern, &[], false, limit, || Ok(RowCount(0)));
-            witness.triples_min = despite_overload(request.deadline, count).await?.0;
+            witness.triples_min = despite_overload(request.deadline, count).await?.sink.0;
         }
         let graph = match &self.graph {
             GraphName::NamedNode(iri) => {

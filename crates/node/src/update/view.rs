@@ -18,7 +18,9 @@ use spargebra::term::Variable;
 use super::changes::{Allowance, Changes};
 use super::reads::{Domain, End, Graphs, Read};
 use super::{UpdateRequest, rights};
-use crate::{AnswerSink, Explain, Node, Placeholders, QueryRequest, ReadScope, SnapshotChoice, Statement};
+use crate::{
+    Answer, AnswerSink, Explain, Node, Placeholders, QueryRequest, ReadScope, SnapshotChoice, Statement,
+};
 
 /// With more reads than this, all changes go into the overlay without being tested against each.
 const FILTERED_READS_MAX: usize = 32;
@@ -104,7 +106,7 @@ impl<'a> View<'a> {
         limit: Option<usize>,
     ) -> Result<Solutions> {
         let new_sink = || Ok(Solutions::new(self.node, self.request));
-        self.select_into(pattern, variables, is_distinct, limit, new_sink).await
+        Ok(self.select_into(pattern, variables, is_distinct, limit, new_sink).await?.sink)
     }
 
     /// Gives the solutions of `pattern` to a sink. A query that is run again gets a new one.
@@ -115,7 +117,7 @@ impl<'a> View<'a> {
         is_distinct: bool,
         limit: Option<usize>,
         new_sink: impl Fn() -> Result<S>,
-    ) -> Result<S> {
+    ) -> Result<Answer<S>> {
         let mut pattern =
             GraphPattern::Project { inner: Box::new(pattern.clone()), variables: variables.to_vec() };
         // Without variables, there is at most one distinct solution.
@@ -143,7 +145,7 @@ impl<'a> View<'a> {
             held_bytes: self.request.held_bytes,
             held_up: Duration::ZERO,
         };
-        Ok(self.node.query(request, new_sink).await?.sink)
+        self.node.query(request, new_sink).await
     }
 
     /// The patterns for the log to check, each narrowed to its domain if that is small.

@@ -9,11 +9,12 @@ use std::time::Duration;
 use async_stream::try_stream;
 use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use hexad_model::{AnswerRows, Error, Result};
 use hexad_node::Federation;
 use hexad_runtime::Env;
-use reqwest::{Client, Response, Url, redirect};
+use reqwest::{Client, ClientBuilder, Response, Url, redirect};
 use sparesults::QueryResultsFormat;
 
 use super::parser_thread::{self, Step, THREAD_BYTES};
@@ -30,6 +31,8 @@ const MAX_ROWS: HeaderName = HeaderName::from_static("x-sparql-maxrows");
 /// How often, and for how long each time, a request waits for an endpoint's limit on the rate of requests.
 const RATE_WAITS_MAX: usize = 2;
 const RATE_WAIT_SECONDS_MAX: u64 = 5;
+/// An endpoint that is silent for this long may only be busy.
+const REACH_WAIT: Duration = Duration::from_secs(10);
 
 pub struct Endpoints {
     env: Env,
@@ -54,22 +57,24 @@ impl Endpoints {
     /// [can be repeated](https://www.rfc-editor.org/rfc/rfc9112#section-9.3.1). The pool's other connections may be as
     /// stale, so that takes a new one.
     async fn post(&self, endpoint: &str, url: Url, form: Bytes) -> Result<Response> {
-        let builder = || self.allowed.client(redirect::Policy::none());
         let send_with = |client: &reqwest::Result<Client>| -> Result<_> {
             let request = client.as_ref().map_err(|why| failed(endpoint, why))?.post(url.clone());
             let request = request.header(header::CONTENT_TYPE, "application/x-www-form-urlencoded");
             Ok(request.header(header::ACCEPT, ACCEPT).body(form.clone()).send())
         };
-        let response = match send_with(self.pooling_client.get_or_init(|| builder().build()))?.await {
-            Err(error) if !error.is_connect() => {
-                send_with(
-                    self.reconnecting_client.get_or_init(|| builder().pool_max_idle_per_host(0).build()),
-                )?
-                .await
-            }
+        let response = match send_with(self.pooling_client.get_or_init(|| self.builder().build()))?.await {
+            Err(error) if !error.is_connect() => send_with(self.reconnecting_client())?.await,
             response => response,
         };
         response.map_err(|error| failed(endpoint, &cause_of(&error)))
+    }
+
+    fn builder(&self) -> ClientBuilder {
+        self.allowed.client(redirect::Policy::none())
+    }
+
+    fn reconnecting_client(&self) -> &reqwest::Result<Client> {
+        self.reconnecting_client.get_or_init(|| self.builder().pool_max_idle_per_host(0).build())
     }
 
     /// One `SERVICE` can take several requests, so a 429 may be our own doing.
@@ -160,6 +165,17 @@ impl Federation for Endpoints {
                 Err(Error::Capped(format!("SERVICE <{endpoint}> failed: it stopped at its limit of {rows} solutions")))?;
             }
             yield last_piece;
+        })
+    }
+
+    fn is_out_of_reach<'a>(&'a self, endpoint: &'a str) -> BoxFuture<'a, bool> {
+        Box::pin(async move {
+            let (Some(url), Ok(client)) = (self.allowed.admit_endpoint(endpoint), self.reconnecting_client())
+            else {
+                return true;
+            };
+            let outcome = tokio::time::timeout(REACH_WAIT, client.head(url).send()).await;
+            matches!(outcome, Ok(Err(error)) if error.is_connect() || error.is_builder())
         })
     }
 }
