@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Write;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use hexad_tests::{Builder, Cluster, wait_until};
@@ -106,9 +107,9 @@ fn both_kinds_of_backup_bring_their_bands_and_fit_a_cluster_with_others() {
     let [portable, files] = &["portable", "files"].map(|name| format!("{}/{name}", source.dir().display()));
     run(&source, &["backup", portable], 0);
     run(&source, &["backup", "--files", files], 0);
-    for place in [portable, files] {
+    for args in [&["restore", portable][..], &["restore", files], &["restore", "--on-client", files]] {
         let target = builder().nodes(1).start();
-        assert!(!run(&target, &["restore", place], 0).contains("warning"));
+        assert!(!run(&target, args, 0).contains("warning"));
         assert!(widest_stage(&target, 1) <= 8);
         check_terms(&target, 1);
     }
@@ -117,6 +118,36 @@ fn both_kinds_of_backup_bring_their_bands_and_fit_a_cluster_with_others() {
     run(&target, &["cluster", "bands", &file(&target, "other.nt", &graph().replace("kind1", "kind9"))], 0);
     assert!(run(&target, &["restore", files], 0).contains("other bands"));
     check_terms(&target, 1);
+}
+
+fn largest_file(folder: &Path) -> Option<(u64, PathBuf)> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let sized = |path: PathBuf| match path.is_dir() {
+        true => largest_file(&path),
+        false => Some((path.metadata().unwrap().len(), path)),
+    };
+    paths.filter_map(sized).max()
+}
+
+#[test]
+fn a_restore_that_refuses_a_damaged_backup_sets_no_bands() {
+    let source = loaded_with_bands();
+    let [portable, files] = &["portable", "files"].map(|name| format!("{}/{name}", source.dir().display()));
+    run(&source, &["backup", portable], 0);
+    run(&source, &["backup", "--files", files], 0);
+    for place in [portable, &format!("{files}/chunks")] {
+        let (size_bytes, path) = largest_file(place.as_ref()).unwrap();
+        fs::write(path, vec![0; size_bytes as usize]).unwrap();
+    }
+    for args in [&["restore", portable][..], &["restore", files], &["restore", "--on-client", files]] {
+        let target = builder().nodes(1).start();
+        assert!(run(&target, args, 1).contains("is damaged"));
+        let other = &file(&target, "other.nt", &graph().replace("kind1", "kind9"));
+        let set = || target.hexad(&["cluster", "bands", other]);
+        // On busy cores, a load that was given up may be left to expire.
+        wait_until("no load is open", || !String::from_utf8_lossy(&set().stderr).contains("under way"));
+        run(&target, &["cluster", "bands", other], 0);
+    }
 }
 
 #[test]

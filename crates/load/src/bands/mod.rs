@@ -113,9 +113,15 @@ fn print(list: &[Band], shards: usize) {
     }
 }
 
+/// Whether [`restore`] would try to set them.
+pub(crate) fn are_lacking(cluster: &Cluster, list: &[Band]) -> bool {
+    !list.is_empty() && cluster.layout().bands.is_empty()
+}
+
 /// Gives a cluster that is about to be restored the bands of its backup, unless it has its own or can take none.
+/// That cannot be undone, so the backup must have been checked.
 pub(crate) fn restore(cluster: &Cluster, list: &[Band]) -> Result<()> {
-    if list.is_empty() || !cluster.layout().bands.is_empty() {
+    if !are_lacking(cluster, list) {
         return Ok(());
     }
     match cluster

@@ -220,8 +220,11 @@ fn restore_quads(
     let Manifest { commit, quads, parts, needs_token, bands, .. } = manifest;
     let empty_at = check_target(cluster, args, needs_token.unwrap_or(true)).map_err(refused)?;
     let restoring = Some(Restoring { empty_at, backup: commit });
-    crate::bands::restore(cluster, &bands).map_err(refused)?;
-    let sources = parts.into_iter().map(|part| source(cluster, place.clone(), part)).collect();
+    let sources = Vec::from_iter(parts.into_iter().map(|part| source(cluster, place.clone(), part)));
+    if crate::bands::are_lacking(cluster, &bands) {
+        check_parts(cluster, settings, &sources).map_err(refused)?;
+        crate::bands::restore(cluster, &bands).map_err(refused)?;
+    }
     load(cluster, &Inputs { sources, folders: Vec::new(), expected_quads: Some(quads), restoring }, settings)
 }
 
@@ -315,6 +318,16 @@ fn check_empty(cluster: &Cluster) -> Result<Commit> {
         }
     }
     Ok(at)
+}
+
+/// Opening a part compares it with its checksum.
+fn check_parts(cluster: &Cluster, settings: &Settings, parts: &[Source]) -> Result<()> {
+    let check = |part: &Source| {
+        cluster.stop.check()?;
+        (part.open)().map(drop).map_err(|error| Error::Invalid(format!("{}: {error}", part.name)))
+    };
+    crate::parallel::map(parts, settings.threads, check)?;
+    cluster.stop.check_signals()
 }
 
 fn source(cluster: &Cluster, place: Arc<Place>, part: Part) -> Source {

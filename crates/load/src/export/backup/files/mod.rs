@@ -34,7 +34,6 @@ pub(super) struct Restore<'a> {
 impl Restore<'_> {
     pub fn run(&self, is_on_client: bool) -> Result<Report, Failure> {
         self.cluster.layout().format.require(SINCE, "a backup by files").map_err(Failure::NothingChanged)?;
-        crate::bands::restore(self.cluster, &self.manifest.bands).map_err(Failure::NothingChanged)?;
         if !is_on_client {
             match on_nodes::restore(self)? {
                 Ok(report) => return Ok(report),

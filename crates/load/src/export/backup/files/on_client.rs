@@ -40,6 +40,7 @@ pub fn restore(restore: &Restore<'_>) -> Result<Report, Failure> {
         Ok((folder, Arc::new(Shards(snapshots))))
     });
     let (_folder, shards) = download.map_err(Failure::NothingChanged)?;
+    crate::bands::restore(cluster, &manifest.bands).map_err(Failure::NothingChanged)?;
     let source = |index: usize| {
         let (shards, name) = (shards.clone(), format!("shard {} of the backup", shards.0[index].shard()));
         let open = Box::new(move || Ok(shards.clone().read(index)));

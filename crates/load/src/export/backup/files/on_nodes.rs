@@ -31,11 +31,18 @@ type Offers = Vec<(Staged, StagedBackup)>;
 
 pub fn restore(restore: &Restore<'_>) -> Result<Result<Report, Obstacle>, Failure> {
     let (cluster, mut steps) = (restore.cluster, Steps::new(restore.settings.quiet));
+    let shards = || Amount::Pieces(cluster.layout().placement.shards().len());
+    if crate::bands::are_lacking(cluster, &restore.manifest.bands) {
+        let rehearsed = steps.run("check", shards(), |progress| rehearse(restore, progress));
+        if let Err(obstacle) = rehearsed.map_err(Failure::NothingChanged)? {
+            return Ok(Err(obstacle));
+        }
+        crate::bands::restore(cluster, &restore.manifest.bands).map_err(Failure::NothingChanged)?;
+    }
     let session = steps.run("open", Amount::Pieces(1), |progress| Session::open(cluster, progress));
     let session = &session.map_err(Failure::NothingChanged)?;
     session.while_alive(|| {
-        let shards = Amount::Pieces(cluster.layout().placement.shards().len());
-        let prepared = steps.run("stage", shards, |progress| prepare(restore, session, progress));
+        let prepared = steps.run("stage", shards(), |progress| prepare(restore, session, progress));
         if !matches!(prepared, Ok(Ok(_))) {
             session.abandon();
         }
@@ -58,16 +65,24 @@ pub fn restore(restore: &Restore<'_>) -> Result<Result<Report, Obstacle>, Failur
     })
 }
 
-/// Takes every step but the commit.
-fn prepare(
+/// Reads the backup in a load that is then given up, since bands can be set only while none is open.
+fn rehearse(restore: &Restore<'_>, progress: &ProgressBar) -> Result<Result<(), Obstacle>> {
+    let session = &Session::open(restore.cluster, progress)?;
+    let read = session.while_alive(|| read_backup(restore, session, progress));
+    match read {
+        Ok(Ok(_)) => _ = session.try_step(LoadStep::Abort)?,
+        _ => session.abandon(),
+    }
+    Ok(read?.map(drop))
+}
+
+/// Has the replicas stage all of it, and checks its counts.
+fn read_backup(
     restore: &Restore<'_>,
     session: &Session<'_>,
     progress: &ProgressBar,
-) -> Result<Result<Vec<StageBackup>, Obstacle>> {
+) -> Result<Result<(Vec<StageBackup>, Offers), Obstacle>> {
     let (manifest, layout) = (restore.manifest, session.fetch_layout(session.load)?);
-    if !layout.bands.are_like(&manifest.bands) {
-        return Ok(Err("this cluster has other bands than the backup"));
-    }
     let place = PlaceAddress::from_env(&restore.place.name)?;
     let calls = Vec::from_iter(layout.placement.shards().iter().map(|shard| StageBackup {
         load: session.load,
@@ -96,7 +111,23 @@ fn prepare(
         }
     }
     session.cluster.stop.check_signals()?;
+    Ok(Ok((calls, offers)))
+}
 
+/// Takes every step but the commit.
+fn prepare(
+    restore: &Restore<'_>,
+    session: &Session<'_>,
+    progress: &ProgressBar,
+) -> Result<Result<Vec<StageBackup>, Obstacle>> {
+    let manifest = restore.manifest;
+    if !session.fetch_layout(session.load)?.bands.are_like(&manifest.bands) {
+        return Ok(Err("this cluster has other bands than the backup"));
+    }
+    let (calls, offers) = match read_backup(restore, session, progress)? {
+        Ok(read) => read,
+        Err(obstacle) => return Ok(Err(obstacle)),
+    };
     let highest = offers.iter().flat_map(|(_, files)| &files.highest_ids);
     let counts = BTreeMap::from_iter(highest.map(|id| ((id.kind(), id.bucket()), id.counter() + 1)));
     let counts = ShardCounters::new(ShardId::ALL, |kind, bucket| {
