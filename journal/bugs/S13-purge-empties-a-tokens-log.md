@@ -1,6 +1,6 @@
 # A purge took a token's commits off its list
 
-Status: fixed
+Status: fixed, except for rules that are first given after the purge
 
 Found by: a tester of access.
 
@@ -17,7 +17,7 @@ Found by: a tester of access.
 A purge now keeps a name that a stored token has in full. The token holds that text anyway, and the first purge after its revocation erases it.
 The test is `a_purge_leaves_the_commits_of_others_on_the_list_of_a_token_that_names_their_graph`. The one above now uses prefixes, so that its name is still erased. It costs a look-up for each such token and batch.
 
-For a JWT or a later token no fix is possible: whatever could say if an erased name matches any given rule would give the name away, a letter at a time.
+For a rule that the cluster first hears of after the purge no fix is possible: whatever could say if an erased name matches any given rule would give the name away, a letter at a time.
 `S13-purge-shortens-a-later-tokens-log.py` is expected to fail.
 
 ## Prefixes
@@ -29,3 +29,23 @@ For a JWT or a later token no fix is possible: whatever could say if an erased n
 **Tests.** history: `purges_erase_a_name_and_leave_its_commits_on_the_lists_of_only_the_tokens_with_its_prefix`, and `fixed/S13-purge-shortens-a-prefix-tokens-log.py`.
 
 **Cost.** Where a token has a prefix, each batch of a purge reads the whole list of commits, and waits until it can write its marks. Each has 45 bytes of text and stays for good. It can confirm a guess of a revoked token's prefix.
+
+## JWTs
+
+**Found by** an independent reader of this entry: a JWT is not stored, but the nodes see its rules long before the purge.
+
+**Fix.** A node that accepts a limited JWT stores a hash of each rule, and its length, as terms. A purge cuts each name at those lengths, looks the hashes up, and leaves the same marks as for a prefix.
+A whole name counts as a prefix that ends in `>`. So it is erased, unlike one that a stored token has, since a JWT has no revocation after which it could be.
+
+**Not chosen.** Rules in the nodes' memory would need no commit, but a restart would change the answer. A list of them would need a place in the layout, and a bound.
+Storing them before the request is answered would stop reads while writes are refused. Marking every prefix of a name gives the name away.
+
+**A trap.** One term keeps a new cluster from taking bands, or a restore on its nodes. So the node waits until there is a listed commit.
+
+**Test.** access: `a_purge_leaves_the_commits_to_an_erased_graph_on_the_lists_of_the_jwts_that_may_read_it`.
+On three nodes, with 3,000 graphs and a restart before the purge, three JWTs had none of their two commits before the fix, and both after it. A fourth, for other graphs, had none.
+
+**Cost.** One commit for each new list of rules, and about 45 bytes of text for each rule, for good. They can confirm a guess of a rule, which may be an erased graph's whole name.
+With a provider, each batch of a purge reads the whole list of commits, and makes 16 further look-ups if it has a listed graph.
+
+**What is left.** Rules that a node has not yet stored when the purge comes: it tries every 5 s while writes are refused, holds 64 lists at most, and forgets them if it stops. The JWT's next request makes up for that.

@@ -54,7 +54,7 @@ pub use quad::{Order, Quad, Side};
 pub use raft_terms::RaftTerms;
 pub use resolution::{iri_of_url, resolve_iri};
 pub use revoked::{Revoked, TokenId};
-pub use rights::{AllowedGraphs, GraphRights, GraphRule};
+pub use rights::{AllowedGraphs, GraphRights, GraphRule, RULES_BYTES_MAX};
 pub use term::{TERM_BYTES_MAX, Term, TermList, TermParts, TermRef};
 pub use timeline::{FLOOR_STEPS, SnapshotName, TAGS_MAX, Timeline};
 pub use token::{AccessPolicy, Role, TOKEN_RULES_BYTES_MAX, TOKENS_MAX, Token, Tokens};

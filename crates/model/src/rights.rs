@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, Result, Role, TermParts, TermRef};
 
 /// A client's rules travel with its queries, and a name is compared with each of them.
-const RULES_BYTES_MAX: usize = 16 << 10;
+pub const RULES_BYTES_MAX: usize = 16 << 10;
 
 /// Names some graphs. It is written as `default`, as an IRI, or as a prefix that ends in `*`.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -149,6 +149,9 @@ impl Client {
             None => None,
         };
         let stored_token = (confirmation.is_some() && !oidc::is_jwt(&token)).then(|| found.id());
+        if confirmation.is_some() && stored_token.is_none() {
+            server.node.note_jwt_rules(&found.graphs.read);
+        }
         let Token { sha256, role, graphs, expires_at } = found;
         // A token takes nothing away, and adds nothing, to what this very request might do without one. But the routes
         // of a higher role might not keep to its graphs.

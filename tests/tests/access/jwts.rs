@@ -1,11 +1,12 @@
 //! JWTs from an OpenID Connect provider that runs in the test.
 
+use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::sync::Arc;
 
 use hexad_log::{LoadOutcome, LoadRecord, LoadStep};
-use hexad_tests::{Cluster, Reply, Request, wait_until, web_server};
+use hexad_tests::{Builder, Cluster, Reply, Request, wait_until, web_server};
 use jsonwebtoken::jwk::Jwk;
 use jsonwebtoken::{Algorithm, EncodingKey, Header, get_current_timestamp};
 use p256::pkcs8::EncodePrivateKey;
@@ -75,11 +76,16 @@ impl Provider {
 
     /// And its first token.
     fn trusting_cluster(&self, key_age_max: &str) -> (Cluster, String) {
+        let (builder, admin) = self.trusting_builder(key_age_max);
+        (builder.start(), admin)
+    }
+
+    fn trusting_builder(&self, key_age_max: &str) -> (Builder, String) {
         let (builder, admin) = locked();
         let builder = builder
             .set("http.oidc.issuer", &format!("'{}'", self.issuer))
             .set("http.oidc.audience", "'hexad'");
-        (builder.set("http.oidc_key_age_max", key_age_max).start(), admin)
+        (builder.set("http.oidc_key_age_max", key_age_max), admin)
     }
 
     /// A curator's, but for the `changes`, in which `null` removes a claim.
@@ -265,4 +271,53 @@ fn a_timeout_bounds_the_wait_for_a_silent_provider() {
     let began = std::time::Instant::now();
     assert!(!with(&jwt, cluster.request(1, "GET", "/sparql?query=ASK%7B%7D&timeout=1")).send().is_ok());
     assert!(began.elapsed().as_secs() < 5, "it has waited for the whole fetch");
+}
+
+#[test]
+fn a_purge_leaves_the_commits_to_an_erased_graph_on_the_lists_of_the_jwts_that_may_read_it() {
+    let (provider, key) = (Provider::start(), Key::new("1", Algorithm::ES256));
+    provider.list(&[&key]);
+    let (builder, admin) = provider.trusting_builder("1h");
+    let cluster = builder.nodes(1).start();
+    let update = |text: &str| with(&admin, cluster.update_request(1, text)).send().commit();
+    let [one, longer, hidden] = ["urn:lab:quenneville", "urn:lab:quenneville2", "urn:hidden"]
+        .map(|graph| update(&format!("INSERT DATA {{ GRAPH <{graph}> {{ [] a 1 }} }}")));
+    let dropped = update("DROP GRAPH <urn:lab:quenneville>");
+    let deleted = update("DELETE WHERE { GRAPH ?g { ?s ?p ?o } }");
+    let readers = [
+        ("urn:lab:*", vec![deleted, dropped, longer, one]),
+        ("urn:lab:quenneville", vec![dropped, one]),
+        ("urn:lab:quenneville2*", vec![deleted, longer]),
+        ("urn:hidden", vec![deleted, hidden]),
+        ("urn:lab:x*", vec![]),
+        ("urn:lab:", vec![]),
+    ];
+    let readers = readers.map(|(rule, commits)| {
+        (provider.jwt(&key, json!({ "hexad_read_graphs": [rule, "urn:other", "default"] })), commits)
+    });
+    readers.iter().for_each(|(jwt, _)| _ = ask(&cluster, jwt).ok());
+    wait_until("the hashes of their seven rules are in the log", || {
+        let is_rule = |it: &&[u8]| {
+            it.strip_prefix(b"graphs1_rule_").is_some_and(|it| it.iter().all(u8::is_ascii_hexdigit))
+        };
+        let files = std::fs::read_dir(cluster.data_dir(1).join("log/voter")).unwrap().flatten();
+        let files = Vec::from_iter(files.flat_map(|file| std::fs::read(file.path())));
+        BTreeSet::from_iter(files.iter().flat_map(|bytes| bytes.windows(45)).filter(is_rule)).len() == 7
+    });
+    // They are committed once a later entry is.
+    update("INSERT DATA { GRAPH <urn:last> { [] a 1 } }");
+    cluster.down();
+    cluster.up();
+    for _ in 0..2 {
+        let purge = cluster.hexad(&["purge", "--token", &admin]);
+        assert!(purge.status.success(), "{purge:?}");
+    }
+    for (jwt, commits) in readers {
+        let list = with(&jwt, cluster.request(1, "GET", "/log")).send().ok().json();
+        let listed = list["commits"].as_array().unwrap().iter().map(|it| json!([it["commit"], it["graphs"]]));
+        assert_eq!(Value::from_iter(listed), Value::from_iter(commits.iter().map(|it| json!([it, []]))));
+    }
+    cluster.down();
+    let files = hexad_tests::contents(cluster.data_dir(1));
+    assert!(!files.values().flat_map(|bytes| bytes.windows(11)).any(|it| it == b"quenneville"));
 }

@@ -1,12 +1,14 @@
 //! The past, as clients see it. [`Timeline`] says which snapshots are kept, and the stores keep those.
 //!
 //! - `authors` has each write noted with who made it, and `list` reads those notes. `many_graphs` completes them.
+//! - `erased_graphs` and `jwt_rules` keep a limited client's list whole through a purge.
 //! - `changes` compares two snapshots, and `revert` commits the opposite of what one commit changed.
 //! - `shards` asks the replicas on behalf of those.
 
 mod authors;
 mod changes;
 mod erased_graphs;
+mod jwt_rules;
 mod list;
 mod many_graphs;
 mod revert;
@@ -20,6 +22,7 @@ use hexad_model::{Commit, CommitNumber, Error, FLOOR_STEPS, Layout, Result, Snap
 use tokio::time::{Instant, sleep};
 
 pub use self::changes::Changes;
+pub(crate) use self::jwt_rules::JwtRules;
 pub use self::list::{ListedCommit, LogFilter, LogPage, WrittenGraph};
 pub use self::revert::RevertRequest;
 pub(crate) use self::shards::Readers;
