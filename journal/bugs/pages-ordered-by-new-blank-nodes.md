@@ -1,7 +1,10 @@
-# Pages that are ordered by `BNODE(…)` miss rows (open)
+# Pages that are ordered by `BNODE(…)` miss rows (partly fixed)
 
 - **Found by** the independent test of [the fix for remote blank nodes](pages-of-remote-blank-nodes.md).
-- **Shows** as 61 to 67 of 100 rows on ten pages of one snapshot.
-- **Cause,** inferred. The labels differ in each run, and are the sort key. `UUID()` was not tried.
-- **No fix was tried.**
-- **Test.** `pages-ordered-by-new-blank-nodes.py`, which is expected to fail.
+- **Showed** as 61 to 67 of 100 rows on ten pages of one snapshot.
+- **Cause.** The labels differ in each run, and were the sort key.
+- **Fix.** SPARQL leaves the order of blank nodes open. Where the plan shows that each row has a new node of its own, or none, a page sorts by `isBlank` of it. The next keys and the tie-breakers then decide.
+- **Test.** algebra: `pages_that_are_ordered_by_a_new_blank_node_of_each_row_make_the_answer`.
+- **Cost.** `ORDER BY BNODE() LIMIT 10` no longer shuffles. `RAND()` does.
+- **What remains.** After a join, an `OPTIONAL` or a `GROUP BY`, or through an expression such as `COALESCE`, the label is still the key. `pages-ordered-by-new-blank-nodes.py` shows the first, and is expected to fail. `UUID()` has an order by the standard, and is left to chance as `RAND()` is.
+- **Weighed, and not built.** If nodes that rows share tied too, `ORDER BY ?b ?o` would part the rows of one node. So would an order by the row that made the node, since two such rows can be equal.

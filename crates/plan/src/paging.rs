@@ -55,6 +55,36 @@ pub(crate) fn narrow_page(select: &mut Select, read: &VarSet) {
     select.columns.retain(|&var| !select.needless_ties.contains(var));
 }
 
+/// `BNODE` gives other labels in each run, and SPARQL leaves the order of blank nodes open. So where each row has a node
+/// of its own, they all tie. Rows that share a node must stay together, which only its label can do.
+pub(crate) fn ignore_new_labels(Select { input, order, .. }: &mut Select) {
+    for key in order.iter_mut().filter(|key| is_new_in_each_row(&key.formula.expr, input)) {
+        key.formula.expr = Expr::Call(Function::IsBlank, vec![key.formula.expr.clone()]);
+    }
+}
+
+/// Whether `expr` is, in each row of `plan`, either unbound or a new blank node that no other row has.
+fn is_new_in_each_row(expr: &Expr, plan: &Plan) -> bool {
+    let &Expr::Column(wanted) = expr else { return matches!(expr, Expr::Call(Function::BNode, _)) };
+    if !plan.vars.contains(wanted) {
+        return false;
+    }
+    match &plan.kind {
+        Kind::Extend { input, var, formula } if *var == wanted => is_new_in_each_row(&formula.expr, input),
+        Kind::Extend { input, .. } | Kind::Filter { input, .. } | Kind::Minus { left: input, .. } => {
+            is_new_in_each_row(expr, input)
+        }
+        Kind::Select(select) => is_new_in_each_row(expr, &select.input),
+        Kind::Group(group) => {
+            group.triples.is_empty() && matches!(&group.members[..], [only] if is_new_in_each_row(expr, only))
+        }
+        Kind::Union(branches) => {
+            branches.iter().all(|branch| !branch.vars.contains(wanted) || is_new_in_each_row(expr, branch))
+        }
+        _ => false,
+    }
+}
+
 /// Where a plan's variables get their values, other than from the indexes.
 #[derive(Default)]
 pub(crate) struct Origins {

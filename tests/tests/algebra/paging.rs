@@ -208,6 +208,30 @@ fn a_random_column_does_not_move_its_row() {
 }
 
 #[test]
+fn pages_that_are_ordered_by_a_new_blank_node_of_each_row_make_the_answer() {
+    let cluster = start(scrambled(), ITEMS);
+    for query in [
+        "SELECT ?s { ?s <kind> ?k BIND(BNODE(STR(?k)) AS ?b) } ORDER BY ?b",
+        "SELECT ?s { ?s <kind> ?k BIND(BNODE() AS ?a) BIND(?a AS ?b) FILTER(?s != <i1>) } ORDER BY DESC(?b) ?k",
+        "SELECT ?s { ?s <kind> ?k } ORDER BY ?k BNODE()",
+        "SELECT ?t { { SELECT DISTINCT ?t (BNODE() AS ?b) { ?s <next> ?t } GROUP BY ?t } } ORDER BY ?b",
+        "SELECT ?s ?d { { ?s <kind> ?k BIND(BNODE() AS ?b) } UNION { ?s <digit> ?d } } ORDER BY ?b",
+    ] {
+        assert_pages_make_the_answer(&cluster, query, "");
+    }
+
+    // Rows without a node still come first, and those that share one stay together.
+    let some =
+        "SELECT (BOUND(?b) AS ?has) { ?s <digit> ?d BIND(BNODE(IF(?d = 3, 0, '')) AS ?b) } ORDER BY ?b ?s";
+    let has_node = pages(&cluster, some, ITEMS, "");
+    assert!(has_node.is_sorted() && has_node[0] != has_node[ITEMS - 1], "{has_node:?}");
+    let shared = "SELECT ?s { ?s <kind> ?k BIND(BNODE() AS ?b) ?s ?p ?o } ORDER BY ?b ?p LIMIT 9999";
+    let mut subjects = lines(&cluster, 1, shared);
+    subjects.dedup();
+    assert_eq!(subjects.len(), ITEMS);
+}
+
+#[test]
 fn a_subquery_can_be_paged() {
     let cluster = start(scrambled(), ITEMS);
     let query =

@@ -26,7 +26,7 @@ use spargebra::term::{NamedNodePattern, TermPattern, TriplePattern};
 pub use self::equality::{Keyed, equals_only_itself};
 use self::language_tags::LanguageTags;
 use self::missed_tags::MissedTags;
-use crate::paging::{Origins, RowOrder, narrow_page};
+use crate::paging::{Origins, RowOrder, ignore_new_labels, narrow_page};
 use crate::{
     Dataset, Formula, Graph, Kind, Plan, Program, Select, Slot, SortKey, Template, TieBreakers, Triple, Var,
     VarSet, rank_order,
@@ -376,6 +376,7 @@ impl Lowering {
         if select.stops_early && select.limit > Some(FIRST_PAGE_ROWS_MAX) {
             return;
         }
+        ignore_new_labels(select);
         let origins = Origins::of(&select.input, self.row_order);
         select.tie_breakers = origins.tie_breakers(&origins.identifying(&select.columns));
         // Each try would call the endpoint again.
