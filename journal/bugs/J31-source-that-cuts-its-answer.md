@@ -26,6 +26,9 @@ Virtuoso 7.2.5.1 was run with `ResultSetMaxRows=100`, on 2,496 triples. Each ans
 - **What remains.** An endpoint that fails on the product is believed, or those with SPARQL 1.0 or a limit on the rate of requests would break. A cap of one is not sought. A cut by time or bytes that leaves a well-formed document has no fixed length, and looks like data that changes.
 - **Its independent test** found [a loss with `SILENT`](silent-service-at-its-cap.md), and two further costs:
   - The further request used up a limit of two a second, so the next `SERVICE` failed. A request now waits for a short `Retry-After` (`a_request_waits_if_the_test_for_a_cap_has_used_up_the_rate`). A limit with a longer one, or none, is still reached sooner than before, and `SILENT` hides one with none.
-  - An `ASK` or a small `LIMIT` over a cut answer gets a 400, as it always did with Virtuoso's header (`J31-part-of-a-cut-answer-is-enough.py`, expected to fail). The operator does not know that a part would do. The check stays, since a wrong answer is worse than a refusal.
+  - An `ASK` or a small `LIMIT` over a cut answer gets a 400, as it always did with Virtuoso's header (`J31-part-of-a-cut-answer-is-enough.py`, expected to fail). The operator does not know that a part would do. The check stays, since a wrong answer is worse than a refusal. Three fixes were weighed, and none was built:
+    - A subquery with the `LIMIT` in the request fails at endpoints with SPARQL 1.0, which answer today, and `SILENT` would hide that.
+    - Giving the rows first and the error after them helps only a reader that stops early. A `LIMIT` over a lone `SERVICE` sorts the whole answer, so that it fits the later pages. To stop that would trade a refusal for missing rows.
+    - Asking again with a `LIMIT` after a cut needs the coordinator to tell a cut from other failures, which is a new error between nodes.
 
 A `LOAD` whose URL shows its query is not checked. A cap counts solutions, which a graph does not show, and `http.load_from` may allow only that URL.

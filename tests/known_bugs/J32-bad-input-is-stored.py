@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""A load must not store a server's error page, or a line of a literal that is never closed."""
+"""A load must not store a server's error page, or a line of a literal that is never closed and has unescaped quotes."""
 from cases import answer, start_small
 from harness import expect, main
 
 FILES = {
     "error-page.rdf": '<Outage xmlns="http://e/api#"><reason>Locked</reason></Outage>',
-    "unclosed.nt": '<http://e/s> <http://e/p> "As an example:\n<http://e/never> <http://e/was> <http://e/stated> .\n',
+    "unclosed.nt": '<http://e/s> <http://e/p> "As an example:\n<http://e/never> <http://e/was> "stated" .\n',
 }
 
 

@@ -16,6 +16,8 @@ pub(crate) struct BrokenStatements {
     literal: Option<OpenLiteral>,
     /// Whether the last line that was not empty held nothing but a subject.
     is_after_subject: bool,
+    /// The line of a literal that is surely begun, if no quote has come since.
+    unclosed_since: Option<u64>,
 }
 
 /// A literal that its first line seems not to close.
@@ -34,21 +36,33 @@ impl BrokenStatements {
 
     /// Takes the next whole lines of the text, and fails at the first that shows such a statement.
     pub fn check(&mut self, text: &[u8], lines_before: u64) -> Result<()> {
-        let mut start = 0;
+        let (mut start, mut line) = (0, lines_before + 1);
         for end in memchr::memchr2_iter(b'\n', b'\r', text).chain([text.len()]) {
-            if let Err(message) = self.check_line(without_byte_order_marks(&text[start..end]).trim_ascii()) {
-                let line = lines_before + memchr::memchr_iter(b'\n', &text[..start]).count() as u64 + 1;
-                return Err(Error::Syntax { message: message.into(), line, column: 1 });
-            }
+            self.check_line(without_byte_order_marks(&text[start..end]).trim_ascii(), line)
+                .map_err(|message| Error::Syntax { message: message.into(), line, column: 1 })?;
+            line += u64::from(text.get(end) == Some(&b'\n'));
             start = end + 1;
         }
         Ok(())
     }
 
-    fn check_line(&mut self, line: &[u8]) -> Result<(), &'static str> {
+    /// Fails if the text has ended inside a literal that holds a statement.
+    pub fn check_end(&self) -> Result<()> {
+        match (self.unclosed_since, &self.literal) {
+            (Some(line), Some(OpenLiteral { has_statement: true, .. })) => Err(Error::Syntax {
+                message: "this literal is never closed, so the statements after it may be its text; close it, or remove this line".into(),
+                line,
+                column: 1,
+            }),
+            _ => Ok(()),
+        }
+    }
+
+    fn check_line(&mut self, line: &[u8], number: u64) -> Result<(), &'static str> {
         if line.is_empty() {
             return Ok(());
         }
+        self.unclosed_since = self.unclosed_since.filter(|_| last_quote(line).is_none());
         if let Some(literal) = &self.literal
             && let Some(quote) = closing_quote(line, literal)
         {
@@ -72,7 +86,10 @@ impl BrokenStatements {
         }
         self.is_after_subject = self.has_graphs && is_node(line) && words(line).nth(1).is_none();
         match (literal_begun_by(line), &mut self.literal) {
-            (Some(begun), _) => self.literal = Some(begun),
+            (Some(begun), _) => {
+                self.unclosed_since = (!begun.is_doubtful).then_some(number);
+                self.literal = Some(begun);
+            }
             (None, Some(literal)) => literal.has_statement = literal.has_statement || is_statement(line),
             (None, None) if begins_graph(line) => {
                 return Err("this seems to begin a graph of TriG; use --format");

@@ -74,6 +74,9 @@ impl<R: Read> Blocks<R> {
         }
         if let Some(broken_statements) = &mut self.broken_statements {
             broken_statements.check(&text, lines_before)?;
+            if end == 0 {
+                broken_statements.check_end()?;
+            }
         }
         self.lines += match memchr::memchr_iter(b'\n', &text).count() {
             0 => memchr::memchr_iter(b'\r', &text).count(),

@@ -84,6 +84,23 @@ fn a_literal_with_a_statement_in_it_is_found_however_long_it_is_and_however_it_e
 }
 
 #[test]
+fn a_text_that_ends_inside_a_literal_gives_none_of_its_lines_as_a_statement() {
+    let (begun, statement) = ("<e:s> <e:p> <e:1> .\n<e:s> <e:p> \"Write\n", "<e:s> <e:p> <e:2> .\n");
+    for rest in [statement.to_owned(), statement.repeat(10_000), format!("a \\\"triple\\\":\n{statement}")] {
+        for format in [RdfFormat::NTriples, RdfFormat::NQuads] {
+            let error = read_leniently(format, begun.to_owned() + &rest).unwrap_err().to_string();
+            assert!(error.contains("line 2,") && error.contains("never closed"), "{error}");
+        }
+    }
+    // These are lines that were cut, or that lack a quote.
+    check(RdfFormat::NTriples, begun, 1, &[2]);
+    check(RdfFormat::NTriples, format!("{} .\n{statement}", begun.trim_end()), 2, &[2]);
+    let text = format!("{begun}{statement}<e:s> <e:p> \"x\" .\n{statement}");
+    let (quads, left_out) = read_leniently(RdfFormat::NTriples, text).unwrap();
+    assert_eq!((quads.len(), left_out), (4, vec![2]));
+}
+
+#[test]
 fn stray_quotes_in_a_long_file_of_n_triples_cost_only_their_lines() {
     let valid = "<e:s> <e:p> \"x\" . # 5\" disks.\n".repeat(5000);
     let bad =
