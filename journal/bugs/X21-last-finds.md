@@ -1,12 +1,33 @@
-# X21: what the independent test of f78abb6c found (open)
+# X21: the guard guessed what a clause would do (partly open)
 
-No fix was tried, and none has a test in the project yet. The fix stays, since it closes plainer ways to the same loss.
+**Found by** the independent test of f78abb6c, which had caused the first row and the needless 400s.
 
-| new with that fix | what happens |
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A selective delete, as with `BIND(LANG(?o) AS ?l) VALUES ?l { "de" }`, passed for a clear. The guard forgot a missing source, and a graph was emptied with a 204. | `certain_rows` was a small evaluator of its own, which dropped literals and all that it did not know. | It is gone. The text only says which variables vary with the triple, and nothing may test those. The rest of the clause is run as a query. |
+| So was a graph by a copy with `\|\|`, two filters, a `UNION` of `BIND`s, a computed name or a condition. A switch by a literal got a 400. | The same. | The same. A clear that depends on stored triples forgets no missing source. |
+| `DROP NAMED; LOAD SILENT :missing INTO GRAPH :b; MOVE SILENT :b TO DEFAULT` committed. | The failure was forgotten with `:b`. | One after a clear of all graphs is never forgotten. |
+| A failed `LOAD` emptied a graph through `EXISTS`, `OPTIONAL` or a variable. | Only graphs that a clause needs by name were followed. | Any read is, and such a graph may not be cleared and end empty. |
+| It did through a `DELETE` of what the staging graph lacks, with no copy or with more filters. | Only a plain trim beside a copy counted. | After any negation over that graph, the graph may lose no triple. |
+| A sync through a graph of additions, and a `LOAD SILENT` without `INTO` before a `MOVE`. | Neither was followed. | Both are. |
+| A 400 for an empty inbox and then a rewrite in place. | The rewrite was a clear. | Order decides: a delete of all triples after the last fill would take the source's triples too, so it made no room for them. The earlier attempt went by where the terms came from, and let a rewrite before the fill through. |
+
+**Simpler rules,** each ruled out by the tables, without a trial:
+
+| rule | it fails on |
 | --- | --- |
-| yes | A selective delete, as with `BIND(LANG(?o) AS ?l) VALUES ?l { "de" }`, passes for a clear. The guard forgets the missing source, and a graph is emptied with a 204. `whole_graphs::joined` should check all shared variables, and only a certain clear should erase a missing source. |
-| no | `DROP NAMED; LOAD SILENT :missing INTO GRAPH :b; MOVE SILENT :b TO DEFAULT` commits. |
-| no | So do six more spellings, such as a failed `LOAD` before a trim or a `FILTER EXISTS`. |
-| yes | Five sound updates get a 400. |
+| After a failed `LOAD`, no graph loses a triple. | about a dozen sound updates, such as an optional document beside an unrelated `MOVE` |
+| A delete is a clear if the graph is empty after it. | any selective delete from the graph that the missing source has just left empty |
+| Put a made-up triple in the source, and see whether it arrives. | `FILTER(?p != :keep)`, which would pass for a clear |
 
-The updates in `rewrite-after-an-empty-inbox.py` begin with a table's columns, so it fails for the wrong reason.
+- **Wrong first versions.** A clear under a condition forgot a missing source, although that can be why the condition holds. A negation within `GRAPH ?g` counted as one over the staging graph, which refused plain tidying.
+- **Tests.** `missing_sources.txt` has the cases of all the independent tests so far, but for those below and some whose intent is unclear, such as a lone trim by an empty graph.
+- **Cost.** One short query for each `?s ?p ?o` that a template repeats and that has `VALUES`, a condition or a filter beside it. An optional inbox with a computed name or a condition now gets the 400 that a plain one got. So does a cleared graph that rightly stays empty, if it is derived from all named graphs beside a failed `LOAD`.
+
+## Open
+
+| expected failure | what | why |
+| --- | --- | --- |
+| `X21-sources-that-are-not-followed.py` | a stored name, a `LIMIT`, a selective delete first, more than 256 sources | A catalogue may list empty graphs, and a queue may rightly run empty: the text and the state are those of sound updates. The bound keeps the guard's queries few. |
+| `X21-staging-through-variables.py` | half a release that is read through a variable, and a list of deletions | The graph does not end empty, or is not cleared. Refusing every loss there would refuse optional labels. |
+| `X21-empty-sources-taken-for-missing.py`, `rewrite-after-an-empty-inbox.py` | needless 400s | Each has a twin among the accidents, and the loss is worse. |

@@ -40,4 +40,4 @@ A misspelt graph and an empty inbox are the same state, so what happened cannot 
 | A failed `LOAD` is not followed through a variable for a graph or an `OPTIONAL`, nor a skipped `ADD` to a sync with more filters. | Selections are paired by the names in the text, and `trimmed_by` knows only plain patterns. | Open, and not tried: `X21-staging-through-variables.py`. |
 
 Each rule that let a sound update through also let an accident through. So the two needless 400s are back, with `rewrite-after-an-empty-inbox.py` as the expected failure.
-It has the eleven sound updates that left `missing_sources.txt`, which has gained the thirteen accidents.
+Eleven sound updates left `missing_sources.txt` for it, and that gained the thirteen accidents. [A later fix](X21-last-finds.md) closed some of what is open here.

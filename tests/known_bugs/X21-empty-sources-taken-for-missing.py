@@ -1,13 +1,17 @@
 #!/usr/bin/env python3
-"""A source that a switch leaves out, or that a rule has rightly left empty, is not missing."""
+"""An optional source, or one that a rule has rightly left empty, is not missing."""
 from cases import must, start_small
 from harness import expect, main
 
 UPDATES = [
-    """CLEAR GRAPH :g ; INSERT { GRAPH :g { ?s ?p ?o } } WHERE { BIND("prod" AS ?env) VALUES (?env ?x) {
-    ("prod" :a) ("test" :no) } GRAPH ?x { ?s ?p ?o } }""",
-    """INSERT { GRAPH :b { ?s :anc ?z } } USING :a USING :b WHERE { ?s :anc ?y . ?y :anc ?z } ; CLEAR GRAPH :g
-    ; INSERT { GRAPH :g { ?s ?p ?o } } USING :a USING :b WHERE { ?s ?p ?o }""",
+    """INSERT { GRAPH :b { ?s :anc ?z } } USING :a USING :b WHERE { ?s :anc ?y . ?y :anc ?z } ; CLEAR GRAPH :g ;
+    INSERT { GRAPH :g { ?s ?p ?o } } USING :a USING :b WHERE { ?s ?p ?o }""",
+    """CLEAR GRAPH :g ; INSERT { GRAPH :g { ?s ?p ?o } } WHERE { OPTIONAL { GRAPH :override { ?s ?p ?o } }
+    OPTIONAL { GRAPH :a { ?s ?p ?o } } }""",
+    """CLEAR GRAPH :g ; INSERT { GRAPH :g { ?s ?p ?o } } WHERE { VALUES (?s ?p ?o) { (:s :p 7) } } ; DELETE { ?s
+    ?p ?o } INSERT { GRAPH :g { ?s ?p ?o } } WHERE { ?s ?p ?o }""",
+    """CLEAR GRAPH :g ; INSERT { GRAPH :g { :report :lists ?s } } WHERE { GRAPH :a { ?s :p ?o } } ; DELETE { ?s
+    ?p ?o } INSERT { GRAPH :g { ?s ?p ?o } } WHERE { ?s ?p ?o }""",
 ]
 
 
@@ -17,7 +21,7 @@ def case(cluster):
     for number, text in enumerate(UPDATES):
         must(cluster.update("DROP ALL; INSERT DATA { GRAPH :g { :s :p 1, 2 } GRAPH :a { :s :p 0 } }"))
         reply = cluster.update(text)
-        assert reply.status in (204, 400), reply
+        assert reply.status == 204 or reply.status == 400 and "has emptied" in reply.text, reply
         if reply.status == 400:
             wrong.append(number)
     expect(not wrong, f"a 400 for the updates {wrong}")

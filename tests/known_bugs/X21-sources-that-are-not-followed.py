@@ -6,10 +6,11 @@ from harness import expect, main
 FILL = "INSERT { GRAPH :g { ?s ?p ?o } } "
 REFILL = "CLEAR GRAPH :g; " + FILL
 SPELLINGS = {
-    "a computed name": REFILL + 'WHERE { BIND(IRI("http://e/typo") AS ?x) GRAPH ?x { ?s ?p ?o } }',
-    "a condition": REFILL + "WHERE { GRAPH :a { :s :p 0 } GRAPH :typo { ?s ?p ?o } }",
-    "257 sources": REFILL + "WHERE { VALUES ?x { " + ":a :b " * 128 + ":typo } GRAPH ?x { ?s ?p ?o } }",
-    "a LOAD without INTO": "ADD :a TO :stage; LOAD SILENT :typo; MOVE :stage TO :g",
+    "a stored name": REFILL + "WHERE { GRAPH :a { :s :p ?v } BIND(IRI(CONCAT(STR(:v), STR(?v))) AS ?x) GRAPH ?x { ?s ?p ?o } }",
+    "a LIMIT": REFILL + "WHERE { SELECT * { GRAPH :typo { ?s ?p ?o } } LIMIT 1000000 }",
+    "257 sources": REFILL + "WHERE { " + "{ GRAPH :a { ?s ?p ?o } } UNION " * 256 + "{ GRAPH :typo { ?s ?p ?o } } }",
+    "a selective DELETE": "DELETE { GRAPH ?x { ?s ?p ?o } } WHERE { GRAPH ?x { ?s ?p ?o } FILTER(?x != :typo) }; "
+    + FILL + "WHERE { GRAPH :typo { ?s ?p ?o } }",
 }
 
 
@@ -17,8 +18,9 @@ def case(cluster):
     start_small(cluster)
     wrong = []
     for name, text in SPELLINGS.items():
-        must(cluster.update("INSERT DATA { GRAPH :g { :s :p 1, 2 } GRAPH :a { :s :p 0 } GRAPH :b { :s :p 0 } }"))
-        cluster.update(text)
+        must(cluster.update("DROP ALL; INSERT DATA { GRAPH :g { :s :p 1, 2 } GRAPH :a { :s :p 0 } }"))
+        reply = cluster.update(text)
+        assert reply.status == 204 or reply.status == 400 and "has emptied" in reply.text, reply
         left = answer(cluster, "SELECT ?o { GRAPH :g { :s :p ?o } }")
         assert left is not None
         if left != ["1", "2"]:

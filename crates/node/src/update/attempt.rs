@@ -19,6 +19,7 @@ use super::filling::{self, Fill, Filled, Filling};
 use super::staging::{self, Trail};
 use super::template::{self, Templates};
 use super::view::View;
+use super::whole_graphs::Modify;
 use super::{
     Existence, GraphDigest, UpdateRequest, Updated, graph_name, reads, rights, spooled, transfer, union,
 };
@@ -254,9 +255,9 @@ async fn run_operation(
         Operation::DeleteInsert { delete, insert, using, pattern, base_iri } => {
             // A lone insert replaces nothing.
             if request.update.operations.len() > 1 || !delete.is_empty() {
-                let clause = (&**pattern, using.as_deref());
-                Box::pin(staging::follow(node, request, index, clause, (delete, insert), changes, seen))
-                    .await?;
+                let (using, base_iri) = (using.as_deref(), base_iri.as_ref());
+                let modify = Modify { delete, insert, using, clause: pattern, base_iri };
+                Box::pin(staging::follow(node, request, index, modify, changes, seen)).await?;
             }
             let templates = Templates::new(delete, insert, reads::calls_service(pattern));
             let reads = reads::reads_of(pattern, using.as_deref());
@@ -415,8 +416,20 @@ pub(super) async fn read<'a>(
     changes: &mut Changes,
     seen: &mut Seen,
 ) -> Result<View<'a>> {
-    let reads = reads::reads_of(pattern, None);
-    let view = View::open(node, request, None, &reads, changes).await?;
+    read_in(node, request, None, pattern, changes, seen).await
+}
+
+/// As [`read`], in an operation's own dataset.
+pub(super) async fn read_in<'a>(
+    node: &'a Arc<Node>,
+    request: &'a UpdateRequest,
+    using: Option<&'a algebra::QueryDataset>,
+    pattern: &GraphPattern,
+    changes: &mut Changes,
+    seen: &mut Seen,
+) -> Result<View<'a>> {
+    let reads = reads::reads_of(pattern, using);
+    let view = View::open(node, request, using, &reads, changes).await?;
     seen.snapshot.get_or_insert(view.commit());
     seen.patterns.extend(view.read_patterns(&reads, changes).await?);
     Ok(view)

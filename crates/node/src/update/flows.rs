@@ -3,17 +3,26 @@
 use hexad_sparql::operands;
 use rustc_hash::{FxHashMap, FxHashSet};
 use spargebra::algebra::{Expression, GraphPattern, GraphTarget, QueryDataset};
-use spargebra::term::{NamedNodePattern, QuadPattern, TermPattern, Variable};
+use spargebra::term::{GraphNamePattern, NamedNodePattern, QuadPattern, TermPattern, Variable};
 
 use super::transfer::target_of;
-use super::whole_graphs::{FOLLOWED_MAX, Scope, graphs_of};
+use super::whole_graphs::graphs_of;
+use super::wholes::{FOLLOWED_MAX, Scope, variable_of};
 
 /// A part of a clause whose variables depend on each other.
 struct Link<'a> {
     variables: Vec<&'a Variable>,
     /// Where it reads triples, if it does.
     scope: Option<Scope<'a>>,
-    is_optional: bool,
+    role: Role,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Role {
+    Required,
+    Optional,
+    /// The less it finds, the more solutions there may be.
+    Excluding,
 }
 
 /// The graphs whose new triples need terms of another. A note, with a constant subject and predicate, does not count.
@@ -38,8 +47,45 @@ pub(super) fn supplied_by(
 
 /// The graphs in which `clause` looks for its solutions, apart from `OPTIONAL`, `MINUS` and `EXISTS`.
 pub(super) fn needed_by(clause: &GraphPattern, using: Option<&QueryDataset>) -> FxHashSet<GraphTarget> {
-    let needed = links_of(clause, None, &[]).into_iter().filter(|link| !link.is_optional);
-    let scopes = FxHashSet::from_iter(needed.filter_map(|link| link.scope));
+    targets_in(&links_of(clause, None, &[]), using, |role| role == Role::Required)
+}
+
+/// What an operation reads, in any way.
+pub(super) struct Consulted {
+    pub graphs: FxHashSet<GraphTarget>,
+    /// Those whose triples rule solutions out.
+    pub excluding: FxHashSet<GraphTarget>,
+    /// Whether the template inserts into graphs that a variable names, other than those that it reads.
+    pub fills_any: bool,
+}
+
+pub(super) fn consulted_by(
+    insert: &[QuadPattern],
+    clause: &GraphPattern,
+    using: Option<&QueryDataset>,
+) -> Consulted {
+    let links = links_of(clause, None, &[]);
+    let read = FxHashSet::from_iter(links.iter().filter_map(|link| variable_of(link.scope?)));
+    Consulted {
+        graphs: targets_in(&links, using, |_| true),
+        excluding: targets_in(&links, using, |role| role == Role::Excluding),
+        fills_any: insert
+            .iter()
+            .any(|quad| matches!(&quad.graph_name, GraphNamePattern::Variable(it) if !read.contains(it))),
+    }
+}
+
+/// Whether the values of `variable` depend on triples that `pattern` needs.
+pub(super) fn is_stored(variable: &Variable, pattern: &GraphPattern) -> bool {
+    !reached(&links_of(pattern, None, &[]), vec![variable]).is_empty()
+}
+
+fn targets_in(
+    links: &[Link<'_>],
+    using: Option<&QueryDataset>,
+    counts: impl Fn(Role) -> bool,
+) -> FxHashSet<GraphTarget> {
+    let scopes = FxHashSet::from_iter(links.iter().filter(|it| counts(it.role)).filter_map(|it| it.scope));
     scopes.into_iter().flat_map(|scope| targets_of(scope, using)).collect()
 }
 
@@ -63,13 +109,13 @@ fn reached<'a>(links: &[Link<'a>], mut unseen: Vec<&'a Variable>) -> FxHashSet<S
         }
     }
     let reached = reached.into_iter().map(|index| &links[index]);
-    reached.filter(|link| !link.is_optional).filter_map(|link| link.scope).collect()
+    reached.filter(|link| link.role == Role::Required).filter_map(|link| link.scope).collect()
 }
 
 /// Leaves out each side of a `UNION` that binds fewer of the `wanted` variables than the other.
 fn links_of<'a>(pattern: &'a GraphPattern, scope: Scope<'a>, wanted: &[&Variable]) -> Vec<Link<'a>> {
     let within = |inner| links_of(inner, scope, wanted);
-    let computed = |variables| vec![Link { variables, scope: None, is_optional: false }];
+    let computed = |variables| vec![Link { variables, scope: None, role: Role::Required }];
     let (mut links, more) = match pattern {
         GraphPattern::Bgp { patterns } if patterns.is_empty() => return Vec::new(),
         GraphPattern::Bgp { .. } | GraphPattern::Path { .. } => {
@@ -77,13 +123,16 @@ fn links_of<'a>(pattern: &'a GraphPattern, scope: Scope<'a>, wanted: &[&Variable
             if let Some(NamedNodePattern::Variable(graph)) = scope {
                 variables.push(graph);
             }
-            return vec![Link { variables, scope: Some(scope), is_optional: false }];
+            return vec![Link { variables, scope: Some(scope), role: Role::Required }];
         }
         GraphPattern::Graph { name, inner } => return links_of(inner, Some(name), wanted),
         GraphPattern::Join { left, right } => (within(left), within(right)),
-        GraphPattern::LeftJoin { left, right, .. } => {
-            (within(left), within(right).into_iter().map(|link| Link { is_optional: true, ..link }).collect())
+        GraphPattern::LeftJoin { left, right, expression } => {
+            let optional =
+                within(right).into_iter().map(|it| Link { role: it.role.max(Role::Optional), ..it });
+            (within(left), optional.chain(expression.iter().flat_map(|it| tests_in(it, scope))).collect())
         }
+        GraphPattern::Minus { left, right } => (within(left), tested(right, scope, Role::Excluding)),
         GraphPattern::Union { left, right } => {
             let (left, right) = (within(left), within(right));
             let bound = |links: &[Link<'_>]| {
@@ -95,16 +144,26 @@ fn links_of<'a>(pattern: &'a GraphPattern, scope: Scope<'a>, wanted: &[&Variable
                 std::cmp::Ordering::Equal => (left, right),
             }
         }
-        GraphPattern::Filter { inner, expr } => (within(inner), computed(used_by(expr))),
+        GraphPattern::Filter { inner, expr } => {
+            let mut links = within(inner);
+            // An `OPTIONAL` whose variable must be unbound is a `MINUS`.
+            if parts_of(expr).any(asks_for_unbound) {
+                let optional = links.iter_mut().filter(|link| link.role == Role::Optional);
+                optional.for_each(|link| link.role = Role::Excluding);
+            }
+            links.extend(tests_in(expr, scope));
+            (links, computed(used_by(expr)))
+        }
         GraphPattern::Extend { inner, variable, expression } => {
-            (within(inner), computed([used_by(expression), vec![variable]].concat()))
+            let mut links = within(inner);
+            links.extend(tests_in(expression, scope));
+            (links, computed([used_by(expression), vec![variable]].concat()))
         }
         GraphPattern::Group { inner, aggregates, .. } => (
             within(inner),
             computed(aggregates.iter().map(|(total, _)| total).chain(in_scope(inner)).collect()),
         ),
-        GraphPattern::Minus { left: inner, .. }
-        | GraphPattern::OrderBy { inner, .. }
+        GraphPattern::OrderBy { inner, .. }
         | GraphPattern::Project { inner, .. }
         | GraphPattern::Distinct { inner }
         | GraphPattern::Reduced { inner }
@@ -115,21 +174,47 @@ fn links_of<'a>(pattern: &'a GraphPattern, scope: Scope<'a>, wanted: &[&Variable
     links
 }
 
-fn in_scope(pattern: &GraphPattern) -> Vec<&Variable> {
+/// The links of a pattern that gives no term to any solution.
+fn tested<'a>(pattern: &'a GraphPattern, scope: Scope<'a>, role: Role) -> Vec<Link<'a>> {
+    let links = links_of(pattern, scope, &[]).into_iter();
+    links.map(|link| Link { variables: Vec::new(), role: role.max(link.role), ..link }).collect()
+}
+
+/// Those of each `EXISTS`.
+fn tests_in<'a>(expression: &'a Expression, scope: Scope<'a>) -> Vec<Link<'a>> {
+    let (mut links, mut unseen) = (Vec::new(), vec![(expression, Role::Optional)]);
+    while let Some((expression, role)) = unseen.pop() {
+        let role = if matches!(expression, Expression::Not(_)) { Role::Excluding } else { role };
+        if let Expression::Exists(pattern) = expression {
+            links.extend(tested(pattern, scope, role));
+        }
+        unseen.extend(operands(expression).into_iter().map(|operand| (operand, role)));
+    }
+    links
+}
+
+fn asks_for_unbound(expression: &Expression) -> bool {
+    matches!(expression, Expression::Not(inner) if matches!(**inner, Expression::Bound(_)))
+}
+
+pub(super) fn in_scope(pattern: &GraphPattern) -> Vec<&Variable> {
     let mut variables = Vec::new();
     pattern.on_in_scope_variable(|variable| variables.push(variable));
     variables
 }
 
 fn used_by(expression: &Expression) -> Vec<&Variable> {
-    let (mut variables, mut unseen) = (Vec::new(), vec![expression]);
-    while let Some(expression) = unseen.pop() {
-        match expression {
-            Expression::Variable(variable) | Expression::Bound(variable) => variables.push(variable),
-            _ => unseen.extend(operands(expression)),
-        }
-    }
-    variables
+    let variables = parts_of(expression).filter_map(|part| match part {
+        Expression::Variable(variable) | Expression::Bound(variable) => Some(variable),
+        _ => None,
+    });
+    variables.collect()
+}
+
+/// `expression`, its operands, and theirs.
+pub(super) fn parts_of(expression: &Expression) -> impl Iterator<Item = &Expression> {
+    let mut unseen = vec![expression];
+    std::iter::from_fn(move || unseen.pop().inspect(|part| unseen.extend(operands(part))))
 }
 
 fn variables_of(quad: &QuadPattern) -> Vec<&Variable> {

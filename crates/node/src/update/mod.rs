@@ -25,6 +25,7 @@ mod transfer;
 mod union;
 mod view;
 mod whole_graphs;
+mod wholes;
 
 use std::sync::Arc;
 use std::time::Duration;

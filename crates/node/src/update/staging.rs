@@ -9,15 +9,16 @@ use std::sync::Arc;
 use hexad_model::{Error, Result};
 use hexad_sparql::Transfer;
 use rustc_hash::{FxHashMap, FxHashSet};
-use spargebra::algebra::{GraphPattern, GraphTarget, QueryDataset};
-use spargebra::term::{GraphName, GroundQuad, GroundQuadPattern, NamedNode, QuadPattern};
+use spargebra::algebra::GraphTarget;
+use spargebra::term::{GraphName, GroundQuad, NamedNode};
 
 use super::attempt::{
     Seen, any_triple_of, has_solution, is_emptied, loses_named_graph, may_have_had_triples, read,
 };
 use super::changes::Changes;
 use super::transfer::target_of;
-use super::whole_graphs::{FOLLOWED_MAX, GraphCopy, WholeGraphs};
+use super::whole_graphs::{GraphCopy, Modify, WholeGraphs};
+use super::wholes::FOLLOWED_MAX;
 use super::{UpdateRequest, flows, graph_name, reads, template, transfer};
 use crate::Node;
 
@@ -39,18 +40,43 @@ pub(super) struct Trail {
     emptied: FxHashSet<GraphName>,
     /// Those that were checked for that, and that no `DELETE` has named since.
     checked: FxHashSet<GraphName>,
+    /// Those whose only removal took all triples, after all their fills. It would have taken a source's triples too, so
+    /// it has not made room for them.
+    swept: FxHashSet<GraphTarget>,
+    /// Those that a sweep was to fill again.
+    rewritten: FxHashSet<GraphTarget>,
+    /// The destinations of the failed `LOAD`s that followed a clear of all graphs, or all named ones.
+    failed_after_clear: FxHashMap<GraphName, NamedNode>,
 }
 
 /// One operation, which reads its sources, then clears, and then fills.
+#[derive(Default)]
 struct Step {
     cleared: Vec<GraphTarget>,
     fills: Vec<(Source, GraphName)>,
+    /// All that it reads, and all that it may insert into.
+    consulted: (FxHashSet<GraphTarget>, FxHashSet<GraphTarget>),
+    /// The graphs whose triples keep it from deleting, and all that it may delete from.
+    spared: (FxHashSet<GraphTarget>, FxHashSet<GraphTarget>),
+}
+
+/// What the steps have left.
+#[derive(Default)]
+struct Lacks<'a> {
+    /// The graphs that are incomplete, and why.
+    incomplete: FxHashMap<&'a GraphName, (Missing<'a>, Replaces)>,
+    /// Those whose new triples may depend on a failed `LOAD`, in whatever way. None may be cleared and stay empty.
+    doubtful: FxHashMap<GraphName, &'a NamedNode>,
+    /// Those from which a `DELETE` was to spare what a failed `LOAD` would have brought. None may lose a triple.
+    unspared: FxHashMap<GraphName, &'a NamedNode>,
 }
 
 /// What a graph was to be filled from.
 enum Source {
     FailedLoad(NamedNode),
     Copy(GraphName, Content),
+    /// A copy of what the destination lacks, which was put in another graph. It counts only beside a trim.
+    Additions(GraphName, Content),
     /// Triples are selected or computed. Only a failed `LOAD` is followed through that.
     Selection(GraphName),
 }
@@ -79,7 +105,7 @@ enum Replaces {
 
 impl Trail {
     pub fn note_clear(&mut self, target: &GraphTarget) {
-        self.note(Step { cleared: vec![target.clone()], fills: Vec::new() });
+        self.note(Step { cleared: vec![target.clone()], ..Step::default() });
     }
 
     pub fn note_deletes(&mut self, data: &[GroundQuad]) {
@@ -92,13 +118,17 @@ impl Trail {
             Some(graph) => _ = self.checked.remove(&graph),
             None => self.checked.retain(|graph| !covers(&target, graph)),
         }
+        self.swept.retain(|it| !overlap(it, &target));
         self.reduced.insert(target);
     }
 
     /// The `destination` has not been emptied, or the update would have failed already.
     pub fn note_failed_load(&mut self, document: &NamedNode, destination: &GraphName) {
         let fill = (Source::FailedLoad(document.clone()), destination.clone());
-        self.note(Step { cleared: Vec::new(), fills: vec![fill] });
+        if [GraphTarget::AllGraphs, GraphTarget::NamedGraphs].iter().any(|it| self.cleared.contains(it)) {
+            self.failed_after_clear.insert(destination.clone(), document.clone());
+        }
+        self.note(Step { fills: vec![fill], ..Step::default() });
     }
 
     pub fn has_missing_source(&self) -> bool {
@@ -107,6 +137,10 @@ impl Trail {
 
     fn note(&mut self, step: Step) {
         self.cleared.extend(step.cleared.iter().cloned());
+        self.swept.retain(|it| {
+            step.cleared.iter().all(|target| !overlap(it, target))
+                && step.fills.iter().all(|(_, to)| !covers(it, to))
+        });
         for target in &step.cleared {
             for graphs in [&mut self.expected, &mut self.supplied] {
                 match target {
@@ -116,11 +150,24 @@ impl Trail {
                 }
             }
         }
-        let is_missing =
-            |source: &Source| matches!(source, Source::FailedLoad(_) | Source::Copy(_, Content::Missing));
+        let is_missing = |source: &Source| match source {
+            Source::FailedLoad(_) => true,
+            Source::Copy(_, content) | Source::Additions(_, content) => *content == Content::Missing,
+            Source::Selection(_) => false,
+        };
         if self.has_missing_source() || step.fills.iter().any(|(source, ..)| is_missing(source)) {
             self.steps.push(step);
         }
+    }
+
+    /// Whether a step has drawn on one of these `graphs`, for another.
+    fn has_drawn_on(&self, graphs: &FxHashSet<GraphTarget>, own: &GraphTarget) -> bool {
+        self.steps.iter().flat_map(|step| &step.fills).any(|(source, _)| match source {
+            Source::FailedLoad(_) => false,
+            Source::Copy(from, _) | Source::Additions(from, _) | Source::Selection(from) => {
+                any_covers(graphs, from) && name_of(own).as_ref() != Some(from)
+            }
+        })
     }
 
     fn content_without_triples(&self, graph: &GraphName) -> Content {
@@ -136,18 +183,19 @@ pub(super) async fn follow(
     node: &Arc<Node>,
     request: &UpdateRequest,
     index: usize,
-    (clause, using): (&GraphPattern, Option<&QueryDataset>),
-    (delete, insert): (&[GroundQuadPattern], &[QuadPattern]),
+    modify: Modify<'_>,
     changes: &mut Changes,
     seen: &mut Seen,
 ) -> Result<()> {
-    let whole = WholeGraphs::read_by(clause, using);
+    let Modify { delete, insert, using, clause, .. } = modify;
+    let whole = WholeGraphs::read_by(modify, node, request, changes, seen).await?;
     let copies = whole.copied_by(insert);
     if request.update.operations.len() == 1 && copies.is_empty() {
         return Ok(());
     }
-    let (mut cleared, mut fills) = (whole.cleared_by(delete), Vec::new());
-    for GraphCopy { from, to, is_excluded, may_be_empty } in copies {
+    let (clears, mut fills) = (whole.cleared_by(delete), Vec::new());
+    let cleared = Vec::from_iter(clears.iter().map(|(target, _)| target.clone()));
+    for GraphCopy { from, to, is_excluded, may_be_empty, is_set_aside } in copies {
         // The default graph is drained into one that has had another source.
         let is_inbox = from == GraphName::DefaultGraph
             && cleared.contains(&GraphTarget::DefaultGraph)
@@ -163,7 +211,7 @@ pub(super) async fn follow(
         } else {
             seen.trail.content_without_triples(&from)
         };
-        fills.push((Source::Copy(from, content), to));
+        fills.push((if is_set_aside { Source::Additions } else { Source::Copy }(from, content), to));
     }
     let targets = FxHashSet::from_iter(insert.iter().map(|quad| target_of(&quad.graph_name)));
     let needed = flows::needed_by(clause, using);
@@ -183,13 +231,35 @@ pub(super) async fn follow(
             seen.trail.checked.insert(to.clone());
         }
     }
+    let consulted = flows::consulted_by(insert, clause, using);
+    let swept = Vec::from_iter(
+        cleared
+            .iter()
+            .filter(|&target| {
+                let trail = &seen.trail;
+                !trail.reduced.iter().chain(&trail.cleared).any(|it| overlap(it, target))
+                    && !trail.has_drawn_on(&consulted.graphs, target)
+                    && fills.iter().all(|(source, to)| {
+                        !covers(target, to) || matches!(source, Source::Selection(from) if from == to)
+                    })
+            })
+            .cloned(),
+    );
+    let reduced = FxHashSet::from_iter(delete.iter().map(|quad| target_of(&quad.graph_name)));
     seen.trail.cleared.extend(cleared.iter().cloned());
-    delete.iter().for_each(|quad| seen.trail.note_reduced(target_of(&quad.graph_name)));
+    reduced.iter().for_each(|target| seen.trail.note_reduced(target.clone()));
     seen.trail.trimmed.extend(whole.trimmed_by(delete));
 
-    // A graph that may get some of its triples back still lacks what it lacked.
-    cleared.retain(|it| name_of(it).map_or(targets.is_empty(), |graph| !any_covers(&targets, &graph)));
-    seen.trail.note(Step { cleared, fills });
+    // A graph still lacks what it lacked if it may get some of its triples back, or if that lack may be why it is cleared.
+    let is_final =
+        |it: &GraphTarget| name_of(it).map_or(targets.is_empty(), |graph| !any_covers(&targets, &graph));
+    let cleared = clears.into_iter().filter(|(it, is_certain)| *is_certain && is_final(it));
+    let cleared = cleared.map(|(target, _)| target).collect();
+    let filled = targets.iter().filter(|it| consulted.fills_any || name_of(it).is_some()).cloned().collect();
+    let (spared, consulted) = ((consulted.excluding, reduced), (consulted.graphs, filled));
+    seen.trail.note(Step { cleared, fills, consulted, spared });
+    seen.trail.rewritten.extend(swept.iter().filter(|it| targets.contains(it)).cloned());
+    seen.trail.swept.extend(swept);
     seen.trail.supplied.extend(flows::supplied_by(insert, clause, using));
     seen.trail.expected.extend(targets.difference(&needed).cloned());
     Ok(())
@@ -212,28 +282,53 @@ pub(super) async fn follow_skipped(
     let source = Source::Copy(from.clone(), seen.trail.content_without_triples(from));
     let fills = Vec::from_iter((!stays_whole).then(|| (source, to.clone())));
     let cleared = Vec::from_iter((kind == Transfer::Move).then(|| from.clone().into()));
-    seen.trail.note(Step { cleared, fills });
+    let filled = fills.iter().map(|(_, to)| to.clone().into()).collect();
+    let consulted = (FxHashSet::from_iter([from.clone().into()]), filled);
+    seen.trail.note(Step { cleared, fills, consulted, ..Step::default() });
     Ok(())
 }
 
-/// The graphs that are incomplete after the `steps`, and why.
 async fn lacks_after<'a>(
     steps: &'a [Step],
     node: &Arc<Node>,
     request: &UpdateRequest,
     changes: &mut Changes,
     seen: &mut Seen,
-) -> Result<FxHashMap<&'a GraphName, (Missing<'a>, Replaces)>> {
-    let mut lacks = FxHashMap::<&GraphName, (Missing<'_>, Replaces)>::default();
-    for Step { cleared, fills } in steps {
+) -> Result<Lacks<'a>> {
+    let Lacks { incomplete: mut lacks, mut doubtful, mut unspared } = Lacks::<'a>::default();
+    // A `LOAD` without `INTO` may have been meant for any new graph that has not been cleared since.
+    let mut unplaced: Option<(&NamedNode, FxHashSet<GraphTarget>)> = None;
+    for Step { cleared, fills, consulted, spared } in steps {
+        let failed = || {
+            lacks.iter().filter_map(|(&graph, (missing, _))| match *missing {
+                Missing::Document(document) => Some((graph, document)),
+                Missing::Graph(_) => None,
+            })
+        };
+        let read = failed().chain(doubtful.iter().map(|(graph, &document)| (graph, document)));
+        let read = Vec::from_iter(read.filter(|(graph, _)| any_covers(&consulted.0, graph)));
+        let doubt = first_staged(&read, node, request, changes, seen).await?;
+        // A graph that is tidied by its own triples is judged as a whole.
+        let spares = |graph: GraphTarget| spared.0.contains(&graph) && !spared.1.contains(&graph);
+        let excluding = Vec::from_iter(failed().filter(|&(graph, _)| spares(graph.clone().into())));
+        let unread = first_staged(&excluding, node, request, changes, seen).await?;
+
         let mut arriving = Vec::new();
         for (source, to) in fills {
             let (from, content, is_copy) = match source {
                 Source::FailedLoad(document) => {
                     arriving.push((to, Missing::Document(document), Replaces::IfCleared));
+                    if *to == GraphName::DefaultGraph {
+                        unplaced = Some((document, FxHashSet::default()));
+                    }
                     continue;
                 }
-                Source::Copy(from, content) => (from, *content, true),
+                Source::Additions(from, _)
+                    if !seen.trail.trimmed.contains(&(from.clone(), to.clone().into())) =>
+                {
+                    continue;
+                }
+                Source::Copy(from, content) | Source::Additions(from, content) => (from, *content, true),
                 Source::Selection(from) => (from, Content::Triples, false),
             };
             let inherited = match (lacks.get(from).map(|&(missing, _)| missing), is_copy) {
@@ -243,7 +338,16 @@ async fn lacks_after<'a>(
                     is_staging(node, request, from, changes, seen).await?.then_some(missing)
                 }
             };
-            let own = (content == Content::Missing).then_some(Missing::Graph(from));
+            let own = match &unplaced {
+                _ if content == Content::Missing => Some(Missing::Graph(from)),
+                Some((document, since))
+                    if is_copy && content == Content::Triples && !any_covers(since, from) =>
+                {
+                    let is_new = !may_have_had_triples(node, request, from, changes, seen).await?;
+                    is_new.then_some(Missing::Document(document))
+                }
+                _ => None,
+            };
             let Some(missing) = inherited.or(own) else { continue };
             let replaces = match content {
                 _ if seen.trail.trimmed.contains(&(from.clone(), to.clone().into())) => Replaces::Yes,
@@ -258,6 +362,25 @@ async fn lacks_after<'a>(
         }
         for target in cleared {
             lacks.retain(|graph, _| !covers(target, graph));
+            doubtful.retain(|graph, _| !covers(target, graph));
+            unspared.retain(|graph, _| !covers(target, graph));
+            if let Some((_, since)) = &mut unplaced {
+                since.insert(target.clone());
+            }
+        }
+        if let Some(document) = unread {
+            let mut graphs = Vec::from_iter(spared.1.iter().filter_map(name_of));
+            if spared.1.contains(&GraphTarget::NamedGraphs) {
+                let reduced = changes.reduced_named_graphs().into_iter().map(GraphName::from);
+                graphs.extend(reduced.filter(|it| !template::is_cleared(changes, it)).take(FOLLOWED_MAX));
+            }
+            unspared.extend(graphs.into_iter().map(|graph| (graph, document)));
+        }
+        if let Some(document) = doubt {
+            let fills_any = consulted.1.contains(&GraphTarget::NamedGraphs);
+            let any = seen.trail.cleared.iter().filter(|it| fills_any && !cleared.contains(it));
+            let graphs = consulted.1.iter().chain(any.take(FOLLOWED_MAX)).filter_map(name_of);
+            doubtful.extend(graphs.map(|graph| (graph, document)));
         }
         for (to, missing, replaces) in arriving {
             let known = lacks.entry(to).or_insert((missing, replaces));
@@ -266,7 +389,23 @@ async fn lacks_after<'a>(
         }
         tokio::task::consume_budget().await;
     }
-    Ok(lacks)
+    Ok(Lacks { incomplete: lacks, doubtful, unspared })
+}
+
+/// The document that the first staging graph among these lacks.
+async fn first_staged<'a>(
+    graphs: &[(&GraphName, &'a NamedNode)],
+    node: &Arc<Node>,
+    request: &UpdateRequest,
+    changes: &mut Changes,
+    seen: &mut Seen,
+) -> Result<Option<&'a NamedNode>> {
+    for &(graph, document) in graphs.iter().take(FOLLOWED_MAX) {
+        if is_staging(node, request, graph, changes, seen).await? {
+            return Ok(Some(document));
+        }
+    }
+    Ok(None)
 }
 
 /// Uses the trail up, and fails if a missing source would cost a graph a triple. Each step takes a few queries at most.
@@ -277,8 +416,15 @@ pub(super) async fn refuse_loss(
     seen: &mut Seen,
 ) -> Result<()> {
     let steps = std::mem::take(&mut seen.trail.steps);
-    for (graph, (missing, replaces)) in lacks_after(&steps, node, request, changes, seen).await? {
+    let Lacks { incomplete, doubtful, unspared } = lacks_after(&steps, node, request, changes, seen).await?;
+    let mut failed = Vec::from_iter(std::mem::take(&mut seen.trail.failed_after_clear));
+    for (graph, (missing, replaces)) in incomplete {
+        let is_swept = any_covers(&seen.trail.swept, graph)
+            && (!any_covers(&seen.trail.rewritten, graph)
+                || may_have_triples(node, request, graph, changes, seen).await?);
         let is_replaced = match replaces {
+            Replaces::IfCleared if is_swept => false,
+            Replaces::IfEmptied if is_swept && any_covers(&seen.trail.rewritten, graph) => false,
             _ if is_cleared(request, graph, changes, seen) => true,
             Replaces::IfCleared => false,
             Replaces::IfEmptied if seen.trail.emptied.contains(graph) => true,
@@ -292,22 +438,30 @@ pub(super) async fn refuse_loss(
             Replaces::Yes => true,
         };
         if is_replaced && may_lose_triple(node, request, graph, changes, seen).await? {
-            let (source, advice) = match missing {
-                Missing::Graph(source) => {
-                    (format!("the graph {source}, which has no triple"), "correct its name")
-                }
-                Missing::Document(source) => {
-                    (format!("{source}, which cannot be loaded"), "leave out SILENT to see why")
-                }
-            };
+            return Err(refusal(graph, missing));
+        }
+        if let Missing::Document(document) = missing {
+            failed.push((graph.clone(), document.clone()));
+        }
+    }
+    for (graph, document) in &doubtful {
+        if is_cleared(request, graph, changes, seen)
+            && !may_have_triples(node, request, graph, changes, seen).await?
+            && may_have_had_triples(node, request, graph, changes, seen).await?
+        {
+            return Err(refusal(graph, Missing::Document(document)));
+        }
+    }
+    for (graph, document) in &unspared {
+        if may_lose_triple(node, request, graph, changes, seen).await? {
             return Err(Error::Invalid(format!(
-                "this update has emptied the graph {graph} to fill it from {source}; {advice}, or leave that source \
-                 out to go on without it"
+                "this update has emptied the graph {graph} of what {document} does not have, which cannot be loaded; \
+                 leave out SILENT to see why, or leave out the LOAD to go on without it"
             )));
         }
-        if let Missing::Document(document) = missing
-            && loses_graph_cleared_with(node, request, graph, changes, seen).await?
-        {
+    }
+    for (graph, document) in &failed {
+        if loses_graph_cleared_with(node, request, graph, changes, seen).await? {
             return Err(Error::Invalid(format!(
                 "this update has emptied other graphs along with {graph}, and {document} cannot be loaded in their \
                  place; leave out SILENT to see why, or leave out the LOAD to go on without it"
@@ -315,6 +469,19 @@ pub(super) async fn refuse_loss(
         }
     }
     Ok(())
+}
+
+fn refusal(graph: &GraphName, missing: Missing<'_>) -> Error {
+    let (source, advice) = match missing {
+        Missing::Graph(source) => (format!("the graph {source}, which has no triple"), "correct its name"),
+        Missing::Document(source) => {
+            (format!("{source}, which cannot be loaded"), "leave out SILENT to see why")
+        }
+    };
+    Error::Invalid(format!(
+        "this update has emptied the graph {graph} to fill it from {source}; {advice}, or leave that source out to go on \
+         without it"
+    ))
 }
 
 /// Whether `graph` was cleared as one of all graphs, or all named ones, and another of those has gone for good.
@@ -379,7 +546,8 @@ async fn is_staging(
     changes: &mut Changes,
     seen: &mut Seen,
 ) -> Result<bool> {
-    Ok(is_cleared(request, graph, changes, seen)
+    let is_rewritten = any_covers(&seen.trail.swept, graph) && any_covers(&seen.trail.rewritten, graph);
+    Ok(is_cleared(request, graph, changes, seen) && !is_rewritten
         || !may_have_had_triples(node, request, graph, changes, seen).await?)
 }
 
@@ -407,6 +575,14 @@ fn name_of(target: &GraphTarget) -> Option<GraphName> {
 fn any_covers(targets: &FxHashSet<GraphTarget>, graph: &GraphName) -> bool {
     let candidates = [GraphTarget::AllGraphs, GraphTarget::NamedGraphs, graph.clone().into()];
     candidates.iter().any(|target| covers(target, graph) && targets.contains(target))
+}
+
+fn overlap(a: &GraphTarget, b: &GraphTarget) -> bool {
+    match (name_of(a), name_of(b)) {
+        (Some(graph), _) => covers(b, &graph),
+        (_, Some(graph)) => covers(a, &graph),
+        (None, None) => true,
+    }
 }
 
 fn covers(target: &GraphTarget, graph: &GraphName) -> bool {
