@@ -67,6 +67,12 @@ impl FilesManifest {
         number > self.commit || self.numbering.as_ref().is_none_or(|own| own.number_of(commit) != number)
     }
 
+    /// Whether it is known to lack the write with this number, of which 0 stands for none.
+    fn lacks(&self, write: CommitNumber) -> bool {
+        let commit = self.numbering.as_ref().filter(|_| write.0 > 0).map(|own| own.end_before(write));
+        commit.is_some_and(|commit| commit.ok().is_none_or(|commit| self.may_lack(commit, write)))
+    }
+
     fn has_each_bucket_once(&self) -> bool {
         let end = self.shards.iter().try_fold(0, |end, it| (it.shard.start == end).then_some(it.shard.end));
         end.map(usize::from) == Some(BUCKETS)
@@ -224,8 +230,24 @@ impl<'a> Catalog<'a> {
                 self.commits(),
                 place = self.place.name
             ))),
+            _ if at.is_none() && self.rivals_of_latest().any(|it| manifest.lacks(it.last_write)) => {
+                Err(Error::Invalid(format!(
+                    "two copies of one cluster have backed up to {} at once, and the latest, of commit {}, lacks a write \
+                     of the other. Choose one of the commits {:?} with --at",
+                    self.place.name,
+                    manifest.commit,
+                    self.commits()
+                )))
+            }
             _ => Ok(manifest),
         }
+    }
+
+    /// The backups with the latest one's id that it may not have seen. Its command may have ended before it left a note.
+    fn rivals_of_latest(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.split_last().into_iter().flat_map(|(latest, others)| {
+            others.iter().filter(|it| it.cluster_id == latest.cluster_id && it.number >= latest.number)
+        })
     }
 
     fn commits(&self) -> Vec<CommitNumber> {
