@@ -168,6 +168,11 @@ impl<'a> Catalog<'a> {
         format!("{RESTORE_NOTE}{cluster_id:032x}-after-{:06}", self.last_number())
     }
 
+    /// Whether a cluster with this id was restored from here after the latest backup.
+    pub fn was_restored_since(&self, cluster_id: RandomId) -> bool {
+        self.notes.contains(&self.restore_note(cluster_id))
+    }
+
     /// Whether this cluster made the latest backup, or was restored from here since. A backup that names no cluster is
     /// known by its commit.
     pub fn belongs_to(&self, cluster_id: RandomId, has_commit: impl Fn(CommitNumber) -> bool) -> bool {
@@ -176,7 +181,7 @@ impl<'a> Catalog<'a> {
         let kept = &last & &self.clusters_at(self.last_number().saturating_sub(1));
         let owners = if kept.is_empty() { last } else { kept };
         owners.contains(&cluster_id.0)
-            || self.notes.contains(&self.restore_note(cluster_id))
+            || self.was_restored_since(cluster_id)
             || self.entries.last().is_none_or(|it| it.cluster_id.is_none() && has_commit(it.commit))
     }
 

@@ -47,8 +47,9 @@ pub fn save(cluster: &Cluster, place: &Place, quiet: bool) -> Result<()> {
     let (now, latest_commit) = (now.as_ref().unwrap_or(&catalog), cluster.ask_anyone(&ReadCommit)?);
     let timeline = &cluster.fetch_layout(latest_commit)?.timeline;
     let has_commit = |number| timeline.commit_of(&SnapshotName::Number(number), latest_commit).is_ok();
-    // A restore renumbers every commit.
-    let followed = now.latest_of(cluster.id()).filter(|&(commit, _)| commit >= timeline.number_of(1));
+    // A restore renumbers every commit, beyond even those that the original of a copy makes later.
+    let is_restored = |commit| commit < timeline.number_of(1) && now.was_restored_since(cluster.id());
+    let followed = now.latest_of(cluster.id()).filter(|&(commit, _)| !is_restored(commit));
     let is_behind = followed.is_some_and(|(_, last_write)| !has_commit(last_write));
     let has_parted = followed.is_some_and(|(commit, _)| !has_commit(commit));
     let problem = if may_hold_data && manifest.quads() == 0 {
