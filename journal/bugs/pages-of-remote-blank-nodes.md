@@ -8,6 +8,15 @@
 - **Test.** `tests/known_bugs/fixed/pages-of-remote-blank-nodes.py`.
 - **Cost, and what remains.** Such labels are 17 bytes longer, and copied once more. If one pattern goes to one endpoint twice, nodes with the same label tie, and the next key orders their rows. Nodes of the older release keep the old order, so such pages are right only once none is left.
 
+## Each node sent the values in another order
+
+- **Found by** the next independent test of clients, with Jena 4.5.0.
+- **How it showed.** Pages of a join with one `SERVICE`, ordered by its blank node, had 184 of 300 rows if they came from different nodes.
+- **Cause.** Jena labels blank nodes in the order of its answer, which follows the `VALUES`. Those were in the order in which they had reached the shard.
+- **Fix.** The values of the single request that blank nodes need are sorted by a hash of their terms, as a limited token's already were.
+- **Test.** federation: `the_single_request_for_blank_nodes_is_the_same_from_every_node`.
+- **Cost.** One sort of those values, whose text is read once more. Pages fit only once no node of the older release is left.
+
 ## A lead that is no bug
 
 A `SERVICE` in a subquery under `GRAPH ?g` gives one remote blank node as a different node for each graph.

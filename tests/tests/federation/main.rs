@@ -5,7 +5,7 @@ mod kept_connections;
 mod respelled_terms;
 mod row_caps;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io::Write;
 use std::sync::mpsc::{Receiver, channel};
 
@@ -427,6 +427,37 @@ fn silent_does_not_mix_requests_that_worked_with_requests_that_failed() {
         "OPTIONAL {{ ?s <m> ?m }} FILTER EXISTS {{ SERVICE SILENT <{web}/2> {{ ?m <p> ?o }} }}"
     ));
     assert!(reply.status == 400 && reply.text().contains("failed others"), "{}", reply.text());
+}
+
+/// Many endpoints label blank nodes in the order of the values, so pages that are ordered by those depend on it.
+#[test]
+fn the_single_request_for_blank_nodes_is_the_same_from_every_node() {
+    let (queries, received) = channel();
+    let web = web_server(move |Visit { path, body, mut socket, .. }| {
+        queries.send((path, String::from_utf8(body).unwrap())).unwrap();
+        let number =
+            r#"{"type":"literal","datatype":"http://www.w3.org/2001/XMLSchema#integer","value":"0"}"#;
+        let reply = ONE_BLANK_NODE.replace(r#"["b"]"#, r#"["b","hexad_row_number"]"#);
+        let reply = reply.replace(r#"[{"b""#, &format!(r#"[{{"hexad_row_number":{number},"b""#));
+        write!(socket, "HTTP/1.0 {}", reply.replace('\n', "\r\n")).unwrap();
+    });
+    let endpoints = [0, 1].map(|number| format!("{web}/{number}"));
+    let builder = Cluster::builder().nodes(3).flag("--shards=4").set("scramble_plans", "true");
+    let cluster = builder.set("http.services", &format!("{endpoints:?}")).start();
+    let triples = String::from_iter(
+        (0..600).map(|n| format!("<urn:{n}> <ref> <urn:s{n}> ; <at> <{}> . ", endpoints[n % 2])),
+    );
+    cluster.update(1, &format!("INSERT DATA {{ {triples} }}")).ok();
+    for (endpoint, calls) in [(format!("<{web}/0>"), 1), ("?at".to_owned(), 2)] {
+        let mut single_requests = HashSet::new();
+        for node in [1, 2, 3].repeat(4) {
+            let pattern = format!("?u <ref> ?s ; <at> ?at SERVICE {endpoint} {{ ?s <note> ?b }}");
+            assert_eq!(cluster.select(node, &format!("SELECT ?b {{ {pattern} }} ORDER BY ?b")).len(), calls);
+            // Each endpoint's last request is the single one.
+            single_requests.extend(HashMap::<_, _>::from_iter(received.try_iter()));
+        }
+        assert_eq!(single_requests.len(), calls, "{endpoint}");
+    }
 }
 
 #[test]

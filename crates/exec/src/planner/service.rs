@@ -65,7 +65,11 @@ impl Planner<'_> {
             // Many small requests are kinder to the endpoint, but their answers must add up to one. They may not if they
             // have blank nodes, whose labels hold for one answer only, or if some of the requests fail.
             if service.remote.takes_values {
-                let values = self.in_sending_order(seed.clone(), &keys).await?;
+                // The order of ids would tell a limited client, by way of the endpoint, which terms a hidden graph had first.
+                let values = match self.must_guess() {
+                    true => self.in_sending_order(seed.clone(), &keys, &VarSet::default()).await?,
+                    false => seed.clone(),
+                };
                 let found = self.share(call(values, false), &kept).await?;
                 let failed = self.failed_endpoints(service, &found, failed_endpoint).await?;
                 if !failed.is_empty() && by_endpoint.is_empty() {
@@ -81,10 +85,17 @@ impl Planner<'_> {
                 }
             }
         }
+        let apart = seed.vars.intersection(&by_endpoint);
         let mut found = match seed.is_unit() {
             true => call(seed.clone(), true),
-            false if self.must_guess() => call(self.in_sending_order(seed.clone(), &keys).await?, true),
-            false => call(self.gather(seed.clone(), &seed.vars.intersection(&by_endpoint)).await?, true),
+            false if self.must_guess() => {
+                call(self.in_sending_order(seed.clone(), &keys, &VarSet::default()).await?, true)
+            }
+            // Many endpoints label blank nodes in the order of the values, and pages may be ordered by those labels.
+            false if service.remote.takes_values => {
+                call(self.in_sending_order(seed.clone(), &keys, &apart).await?, true)
+            }
+            false => call(self.gather(seed.clone(), &apart).await?, true),
         };
         if service.remote.is_silent {
             found = self.share(found, &kept).await?;
@@ -98,11 +109,8 @@ impl Planner<'_> {
         }
     }
 
-    /// The order of ids would tell a limited client, by way of the endpoint, which terms a hidden graph had first.
-    async fn in_sending_order(&mut self, seed: Fragment, keys: &VarSet) -> Result<Fragment> {
-        if !self.must_guess() {
-            return Ok(seed);
-        }
+    /// Brings the rows that agree on `apart` into one task, in an order that depends only on their terms for `keys`.
+    async fn in_sending_order(&mut self, seed: Fragment, keys: &VarSet, apart: &VarSet) -> Result<Fragment> {
         let tie_breakers = TieBreakers { by_term: keys.to_vec(), ..TieBreakers::default() };
         let keyed = seed.then(Op::SortKeys {
             partition: Vec::new(),
@@ -112,11 +120,7 @@ impl Planner<'_> {
             distinct: None,
         });
         // The slice keeps every row, and drops the sort keys.
-        Ok(self
-            .gather(keyed, &VarSet::default())
-            .await?
-            .then(Op::Sort)
-            .then(Op::Slice { offset: 0, limit: None }))
+        Ok(self.gather(keyed, apart).await?.then(Op::Sort).then(Op::Slice { offset: 0, limit: None }))
     }
 
     /// The endpoints that have failed silently for some of the rows that were `found`, sorted.
