@@ -31,7 +31,15 @@ Its folder is then that of a node which never saw them, so no start can tell.
 
 **An attempt for the stalled disk** is in [a patch](../variants/stalled-notes-and-removed-replicas.patch): answers wait for the note without a limit. The member then shows nothing that it forgets, so that test holds.
 But every HTTP answer waits there, also an error or that of `/ready`, and so does a stop: `a_full_or_stalled_disk_holds_up_neither_writes_nor_a_stop_and_the_note_catches_up` failed.
-A 503 for just the answers that show a commit was not tried. It would end all reads once every disk takes no writes.
+
+**A second attempt**, [also a patch](../variants/stalled-notes-get-a-503.patch), gives a 503 to just the answers that name a commit, while the note's write is overdue. Three real nodes took 20 writes and 20 reads through node 1:
+
+| syncs | as it is | with the patch |
+| --- | --- | --- |
+| block on node 1 | 19 writes get a 204 and one a 504. All reads are answered. | 19 writes get a 503 and one a 504. No read is answered. |
+| take 150 ms on every node | All are answered. | 19 writes and 19 reads get a 503. |
+
+All 20 writes had committed each time, so those 503s are wrong answers, after one ordinary fault. A longer wait would spare the slow disks, and a status of doubt would be true. Neither was built, since a node with a stalled disk would still serve nothing.
 
 **Why no fix is left for it.** In that case every other disk goes back to a copy from before the write, the member's disk has taken nothing since, and all memory is lost. So every byte is what it would be had the write never been made,
 and then the cluster must start. A witness on another node goes back with that node's disk; if one does not, it already holds the voters up. A mark that says "I may have shown more" would have to be written before the stall,

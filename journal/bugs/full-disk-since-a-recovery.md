@@ -10,7 +10,7 @@ Found by: the tester of the fix for [a disk that was full before the upgrade](J7
 
 **Fix.** It now begins `shown-commits` for the new epoch, before it writes the identity. That costs one block and one sync in each folder.
 
-**What is left.** A new node has neither file between saving its identity and its first commit. If its disk fills just then, and stays full, it forgets too. To begin the file with the identity was not tried.
+**A new node** had neither file between saving its identity and its first commit, and forgot too if its disk filled just then. It now begins the file before its identity. A folder that holds only such a blank file still counts as empty.
 
 **Tests.** replicas: `a_member_remembers_commits_although_its_disk_has_been_full_since_a_recovery`. The tester's script fails without the fix and holds with it.
-`a_member_remembers_commits_although_its_disk_filled_before_it_had_a_file_for_them` is expected to fail. It gets such a folder by removing the file.
+`a_member_remembers_commits_although_its_disk_has_been_full_since_it_got_its_identity` fails without the second fix. It replaces an expected failure that imitated a new node by removing the file, which is the loss of both files.

@@ -27,5 +27,7 @@ pub(super) fn replace_with(disk: &Disk, mut identity: Identity) -> Result<Identi
         disk.remove(FILE)?;
         disk.sync_dir("")?;
     }
+    // Before the identity, so that no node runs without it.
+    super::shown_commit::begin(disk, identity.epoch)?;
     identity.write(disk).map(|()| identity)
 }

@@ -11,7 +11,7 @@ use hexad_runtime::Disk;
 use hexad_stored::{Found, Stored, Syntax, decode_record, format_12, is_default};
 use serde::{Deserialize, Serialize};
 
-use super::Recovery;
+use super::{Recovery, shown_commit};
 use crate::{NodeConfig, initial_placement};
 
 pub(crate) const FILE: &str = "identity.json";
@@ -236,15 +236,19 @@ impl Identity {
         Err(Error::Invalid(format!("this folder belongs to {difference}")))
     }
 
-    /// Fails unless the folder holds nothing but what an interrupted [`Identity::write`] leaves. A node removes and
+    /// Fails unless the folder holds nothing but what an interrupted first start leaves. A node removes and
     /// replaces files in its folder without asking whose they are.
     pub(super) fn require_unused(disk: &Disk) -> Result<()> {
+        let names = disk.list("")?;
+        let is_blank = names.iter().any(|name| name == shown_commit::FILE) && shown_commit::is_blank(disk)?;
         let is_harmless = |name: &str| {
             name == "lost+found"
+                || (name == shown_commit::FILE && is_blank)
+                || name.strip_suffix(".tmp") == Some(shown_commit::FILE)
                 || [FILE, COPY_FILE, super::announcement::FILE]
                     .contains(&name.strip_suffix(".tmp").unwrap_or(name))
         };
-        match disk.list("")?.iter().find(|name| !is_harmless(name)) {
+        match names.iter().find(|name| !is_harmless(name)) {
             None => Ok(()),
             Some(name) => Err(Error::Invalid(format!(
                 "this folder holds data, such as {name:?}, but no {FILE} to say whose. A new node needs an empty \

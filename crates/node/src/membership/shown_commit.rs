@@ -59,9 +59,12 @@ pub(crate) fn read(disk: &Disk, epoch: Epoch) -> Result<Shown> {
 
 /// Gives a folder that has no such file one to overwrite, in case its disk is full by the first commit. This blocks.
 pub(crate) fn begin(disk: &Disk, epoch: Epoch) -> Result<()> {
-    let file = disk.create(FILE)?;
-    file.append(&entry(epoch, Shown::default()))?;
-    file.sync()
+    disk.write_atomically(FILE, &entry(epoch, Shown::default()))
+}
+
+/// Whether the file is as [`begin`] leaves it, in any epoch. This blocks.
+pub(super) fn is_blank(disk: &Disk) -> Result<bool> {
+    Ok(disk.read(FILE)?.is_some_and(|bytes| bytes.len() == ENTRY_BYTES && bytes.starts_with(&[0; 16])))
 }
 
 fn write(disk: &Disk, epoch: Epoch, shown: Shown) -> Result<()> {

@@ -149,44 +149,52 @@ fn a_member_remembers_commits_although_its_disk_has_been_full_since_an_older_ver
 
 #[test]
 fn a_member_remembers_commits_although_its_disk_has_been_full_since_a_recovery() {
-    assert_remembers_on_a_disk_that_is_full_from_the_start(true);
-}
-
-/// A known issue. A new node has neither file until its first commit.
-#[test]
-#[should_panic(expected = "it has forgotten writes that it showed")]
-fn a_member_remembers_commits_although_its_disk_filled_before_it_had_a_file_for_them() {
-    assert_remembers_on_a_disk_that_is_full_from_the_start(false);
-}
-
-fn assert_remembers_on_a_disk_that_is_full_from_the_start(has_file: bool) {
     for_each_seed(async |world| {
         let (cluster, _) = write_after_copying(world).await;
         ALL.into_iter().for_each(|node| world.crash(node));
         recover(&cluster, &ALL);
-        if !has_file {
-            let disk = world.start(4).disk;
-            disk.remove("shown-commits").and_then(|()| disk.sync_dir("")).unwrap();
-        }
         world.disk(4).set_capacity(Some(0));
         for node in ALL {
             cluster.launch(node).await.unwrap();
         }
-        sleep(10 * SECOND).await;
-        insert(&cluster, 1, "new", 6).await;
-        sleep(5 * SECOND).await;
-        let old = ALL.map(|node| world.disk(node).image());
-        insert(&cluster, 4, "new", 8).await;
-        cluster.node(4).note_shown_commits().await;
-        swap_disks(world, &[1, 2, 3, 5, 6], &old);
-        for node in ALL {
-            cluster.launch(node).await.unwrap();
-        }
-        sleep(30 * SECOND).await;
-        assert!(!cluster.node(1).is_ready(), "it has forgotten writes that it showed");
-        let reason = refusal(&cluster, 1).await;
-        assert!(reason.contains("node 4 (zone zone1, node4) has seen commit"), "{reason}");
+        assert_node_four_remembers_on_its_full_disk(&cluster).await;
     });
+}
+
+#[test]
+fn a_member_remembers_commits_although_its_disk_has_been_full_since_it_got_its_identity() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::stopped(world, TestConfig::with_three_voters(6));
+        let founder = cluster.boot(1);
+        let fill = async {
+            while !world.disk(4).files().contains(&"identity.copy".into()) {
+                sleep(Duration::from_micros(10)).await;
+            }
+            world.disk(4).set_capacity(Some(0));
+        };
+        let others = futures::future::join_all((2..=6).map(|node| cluster.restart(node)));
+        let _started =
+            tokio::join!(cluster.start_node(&founder), founder.found_when_possible(), others, fill);
+        assert_node_four_remembers_on_its_full_disk(&cluster).await;
+    });
+}
+
+async fn assert_node_four_remembers_on_its_full_disk(cluster: &TestCluster) {
+    let world = &cluster.world;
+    sleep(10 * SECOND).await;
+    insert(cluster, 1, "new", 6).await;
+    sleep(5 * SECOND).await;
+    let old = ALL.map(|node| world.disk(node).image());
+    insert(cluster, 4, "new", 8).await;
+    cluster.node(4).note_shown_commits().await;
+    swap_disks(world, &[1, 2, 3, 5, 6], &old);
+    for node in ALL {
+        cluster.launch(node).await.unwrap();
+    }
+    sleep(30 * SECOND).await;
+    assert!(!cluster.node(1).is_ready(), "it has forgotten writes that it showed");
+    let reason = refusal(cluster, 1).await;
+    assert!(reason.contains("node 4 (zone zone1, node4) has seen commit"), "{reason}");
 }
 
 /// A known issue. Its folder is that of a node which never saw them.
