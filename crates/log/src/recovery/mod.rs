@@ -154,7 +154,8 @@ pub fn inspect(disk: &Disk) -> Result<LogReport> {
     // A recovery leaves out entries that no note calls committed. It must not do that unasked on the word of a copy.
     let confirmed = (scan.history().last_term(), scan.confirmed);
     let is_witnessed = scan.unwitnessed().is_none()
-        && storage::read_unwitnessed(disk)?.is_none_or(|last| (last.term, last.index) <= confirmed);
+        && (scan.is_all_confirmed()
+            || storage::unwitnessed::list(disk)?.iter().all(|last| (last.term, last.index) <= confirmed));
     let has_log_files = disk.list(VOTER_FOLDER)?.iter().any(|name| !name.ends_with(".tmp"));
     // A voter saves its incarnation before it counts towards any quorum.
     let has_voter_files = has_log_files || disk.exists(incarnation::FILE)?;

@@ -12,7 +12,6 @@ pub(crate) const FOLDER: &str = "log/voter";
 pub(super) const SNAPSHOT_FILE: &str = "log/voter/base";
 pub(super) const HARD_STATE_FILE: &str = "log/voter/ballot";
 pub(super) const COMMIT_INDEX_FILE: &str = "log/voter/committed";
-pub(super) const UNWITNESSED_FILE: &str = "log/voter/unwitnessed";
 
 /// The state just before the log's first entry. No entry is of use without it, so its file holds it twice.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -104,24 +103,4 @@ pub(super) fn write_commit_index(disk: &Disk, commit: Commit) -> Result<()> {
     let temporary = format!("{COMMIT_INDEX_FILE}.tmp");
     disk.create(&temporary)?.append(&encode_record(&CommitIndex(commit)))?;
     disk.rename(temporary, COMMIT_INDEX_FILE)
-}
-
-#[derive(Serialize, Deserialize)]
-struct Unwitnessed(Position);
-
-impl Stored for Unwitnessed {
-    const KIND: &'static str = "unwitnessed";
-    const VERSION: u32 = 1;
-}
-
-/// The last entry that a start has found [unwitnessed](super::Scan::unwitnessed). It means nothing once that is committed or overruled.
-pub(crate) fn read_unwitnessed(disk: &Disk) -> Result<Option<Position>> {
-    match disk.read_record(UNWITNESSED_FILE) {
-        Err(Error::Corrupt(_)) => Ok(None),
-        read => Ok(read?.map(|Unwitnessed(last)| last)),
-    }
-}
-
-pub(super) fn write_unwitnessed(disk: &Disk, last: Position) -> Result<()> {
-    disk.write_record(UNWITNESSED_FILE, &Unwitnessed(last))
 }

@@ -23,15 +23,17 @@ mod key_files;
 mod note_copy;
 mod open;
 pub(crate) mod overruled;
+mod replaced;
 mod salvage;
 mod scan;
 mod segment;
 mod synced;
+pub(crate) mod unwitnessed;
 mod writer;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use hexad_model::{Commit, Error, NodeId, Result};
 use hexad_runtime::Disk;
@@ -40,7 +42,6 @@ use raft::prelude::{ConfState, Entry, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::files::read_unwitnessed;
 pub(crate) use self::files::{FOLDER, HardState, RaftSnapshot, read_commit_index};
 pub(crate) use self::key_files::{FILTER_BITS_PER_KEY, KeyFiles};
 pub use self::open::is_log_gone;
@@ -99,8 +100,10 @@ impl LogFiles {
         let set_aside = names.iter().filter(|name| open::name_before_set_aside(name).is_some());
         let overruled =
             disk.list(overruled::FOLDER)?.into_iter().map(|name| format!("{}/{name}", overruled::FOLDER));
+        let segments =
+            names.iter().filter_map(|name| Segment::named(name).or_else(|| replaced::segment_named(name)));
         Ok(Self {
-            first_commit: names.iter().filter_map(|name| Segment::named(name)).map(|it| it.first).min(),
+            first_commit: segments.map(|it| it.first).min(),
             set_aside: set_aside.map(|name| format!("{FOLDER}/{name}")).chain(overruled).collect(),
         })
     }
@@ -117,6 +120,8 @@ pub(crate) struct Store {
     pub acknowledged_at_start: Commit,
     /// A segment that holds this commit or an earlier one is closed, however small, so that it can be removed.
     pub purged_through: AtomicU64,
+    /// Whether there may be [`replaced`] segments.
+    pub has_replaced: AtomicBool,
     tail: Mutex<Tail>,
     segments: Mutex<VecDeque<Segment>>,
     /// Only the [`Writer`] uses it.

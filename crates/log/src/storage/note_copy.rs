@@ -7,7 +7,7 @@
 use hexad_model::{Format, Result};
 use hexad_runtime::Disk;
 
-const FILE: &str = "log/voter/last-synced";
+pub(super) const FILE: &str = "log/voter/last-synced";
 const SINCE: Format = Format::V16;
 
 /// Empty if there is none. This blocks.

@@ -11,12 +11,12 @@ use hexad_model::{Commit, Error, Result};
 use hexad_runtime::Disk;
 use parking_lot::Mutex;
 
-use super::files::{COMMIT_INDEX_FILE, SNAPSHOT_FILE, UNWITNESSED_FILE, write_unwitnessed};
+use super::files::{COMMIT_INDEX_FILE, SNAPSHOT_FILE};
 use super::scan::{Scan, ScanOptions, Scanned};
 use super::segment::Segment;
 use super::synced::{NOTE_FILE, Synced, SyncedNote};
 use super::writer::RESERVE_BYTES;
-use super::{FOLDER, HardState, Position, RaftSnapshot, Store};
+use super::{FOLDER, HardState, Position, RaftSnapshot, Store, replaced, unwitnessed};
 use crate::state::State;
 
 /// What a [discarded](discard) log leaves behind.
@@ -141,14 +141,9 @@ fn scan_and_set_aside(disk: &Disk, on_damage: OnDamage) -> Result<Scan> {
     if scan.note.is_last_record_cut() {
         scan.doubted = scan.doubted.max(last);
     }
-    // Nor will it show that it was made from the copy. A full disk takes no new file, but the note has room for a doubt.
-    if let Some(entry) = scan.unwitnessed()
-        && let Err(error) = write_unwitnessed(disk, entry)
-    {
-        if disk.free_bytes()? >= RESERVE_BYTES {
-            return Err(error);
-        }
-        scan.doubted = scan.doubted.max(entry.index);
+    // Nor will it show that it was made from the copy.
+    if let Some(last) = scan.unwitnessed() {
+        unwitnessed::write(disk, last)?;
     }
     // The note is about to be made to fit the log. Nothing would then keep the hint from vouching for overruled entries.
     if scan.has_rival_of_synced_entry() {
@@ -167,8 +162,10 @@ pub(crate) fn open_through(disk: &Disk, through: Commit) -> Result<Opened> {
         .set_aside
         .iter()
         .map(String::as_str)
-        .chain([COMMIT_INDEX_FILE, UNWITNESSED_FILE])
+        .chain([COMMIT_INDEX_FILE])
         .try_for_each(|path| disk.remove(path))?;
+    unwitnessed::remove(disk)?;
+    replaced::remove_all(disk)?;
     Ok(opened)
 }
 
@@ -218,8 +215,8 @@ fn finish(disk: &Disk, scan: Scan, has_shared_files: bool) -> Result<Opened> {
     } = scan;
     // Files are about to be removed on the word of the Raft snapshot, and of the names that were set aside.
     disk.sync_dir(FOLDER)?;
-    let mut set_aside = Vec::new();
-    for path in disk.list(FOLDER)?.iter().map(|name| format!("{FOLDER}/{name}")) {
+    let (names, mut set_aside) = (disk.list(FOLDER)?, Vec::new());
+    for path in names.iter().map(|name| format!("{FOLDER}/{name}")) {
         // The commit index is never synced, so any power cut may leave its file half made. The next note replaces that.
         // This folder may yet turn out to be of another history, and must then stay as it was.
         if path.strip_suffix(".tmp").is_some_and(|name| name != COMMIT_INDEX_FILE || has_shared_files) {
@@ -262,6 +259,7 @@ fn finish(disk: &Disk, scan: Scan, has_shared_files: bool) -> Result<Opened> {
         is_end_unknown: synced_at_start > synced,
         acknowledged_at_start,
         purged_through: 0.into(),
+        has_replaced: names.iter().any(|name| replaced::segment_named(name).is_some()).into(),
         tail: Mutex::new(tail),
         segments: Mutex::new(segments),
         note: Mutex::new(note),

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::open::name_before_set_aside;
 use super::segment::{Frame, Segment, read_frame};
-use super::{FOLDER, Job, Position, READ_BYTES};
+use super::{FOLDER, Job, Position, READ_BYTES, replaced};
 
 /// Intact frames of one term that follow each other in one file. It is about [`READ_BYTES`] long at most.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -103,9 +103,13 @@ pub(crate) fn list_stretches(disk: &Disk, first: Commit, with_log: bool) -> Resu
 pub(crate) fn all_stretches(disk: &Disk) -> Result<Vec<Stretch>> {
     // A file may have been set aside because it cannot be read. Any other must not be left out unnoticed.
     let mut stretches = list_stretches(disk, 0, false)?;
-    for name in disk.list(FOLDER)?.iter().filter(|name| Segment::named(name).is_some()) {
-        let bytes = disk.read(format!("{FOLDER}/{name}"))?.unwrap_or_default();
-        stretches.extend(stretches_of(name, &bytes.into())?);
+    for name in &disk.list(FOLDER)? {
+        let read = || disk.read(format!("{FOLDER}/{name}"));
+        let bytes = match Segment::named(name) {
+            Some(_) => read()?,
+            None => replaced::segment_named(name).and_then(|_| read().ok()?),
+        };
+        stretches.extend(stretches_of(name, &bytes.unwrap_or_default().into())?);
     }
     Ok(stretches)
 }

@@ -371,6 +371,11 @@ impl Scan {
         Some(self.written).filter(|last| self.note.rests_on_copy && last.index > self.confirmed)
     }
 
+    /// Whether the log is sound, and all its entries are known to be committed. A recovery then leaves none out.
+    pub fn is_all_confirmed(&self) -> bool {
+        self.confirmed == self.tail.last && !self.has_lost_synced_entries() && !self.has_damaged_files()
+    }
+
     /// Whether the file that holds the voter's term passes its checksum.
     pub fn is_ballot_intact(&self) -> bool {
         !self.damaged_files.iter().any(|path| path == HARD_STATE_FILE)

@@ -3,8 +3,9 @@
 //! Reads need a leader, and an election needs to write. So the last segment has its room in advance, as does the
 //! [note](super::synced), where no other program can take it. The leader proposes no write that this [`Room`] does not hold.
 
+use Ordering::Relaxed;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering;
 
 use hexad_model::{Commit, Error, Result};
 use hexad_runtime::File;
@@ -12,7 +13,7 @@ use raft::prelude::Entry;
 use serde::{Deserialize, Serialize};
 
 use super::segment::{Segment, write_frame};
-use super::{FOLDER, HardState, Position, RaftSnapshot, Store, overruled};
+use super::{FOLDER, HardState, Position, RaftSnapshot, Store, overruled, replaced};
 
 /// The room that the last segment holds beyond its end. It is taken again once half of it has been used.
 pub(crate) const RESERVE_BYTES: u64 = 4 << 20;
@@ -31,6 +32,10 @@ pub(crate) struct Job {
     pub hard_state: Option<HardState>,
     /// Replaces the whole log.
     pub snapshot: Option<RaftSnapshot>,
+    /// Whether the segments that `snapshot` replaces are [kept](replaced), if there is room.
+    pub keeps_replaced: bool,
+    /// Whether those that were kept earlier go.
+    pub removes_replaced: bool,
     /// Consecutive. They replace any from the first one's index on.
     pub entries: Vec<Entry>,
     /// The term of the entry before the first of them.
@@ -58,6 +63,7 @@ impl Job {
             && self.room_bytes == 0
             && !self.gives_room_back
             && !self.has_caught_up
+            && !self.removes_replaced
     }
 
     /// Makes this the job that has the effect of both.
@@ -65,7 +71,9 @@ impl Job {
         self.hard_state = later.hard_state.or(self.hard_state);
         if later.snapshot.is_some() {
             (self.snapshot, self.entries) = (later.snapshot, Vec::new());
+            (self.keeps_replaced, self.removes_replaced) = (later.keeps_replaced, false);
         }
+        self.removes_replaced |= later.removes_replaced;
         if let Some(first) = later.entries.first() {
             self.entries.retain(|entry| entry.index < first.index);
         }
@@ -151,6 +159,10 @@ impl Writer {
             store.disk.remove(oldest.path())?;
             store.segments.lock().pop_front();
         }
+        if job.removes_replaced {
+            replaced::remove_all(&store.disk)?;
+            store.has_replaced.store(false, Ordering::Relaxed);
+        }
         // Before the note is written, or a crash could leave both torn, which counts as damage.
         if let Some(last) = self.last_segment().filter(|_| self.is_torn) {
             self.file = Some(self.cut_back(&last)?);
@@ -163,7 +175,10 @@ impl Writer {
         if let Some(snapshot) = &job.snapshot {
             let _replacing = store.snapshot_file.lock();
             overruled::keep_end_of(&store, 0, |index| snapshot.state.history.terms().term_at(index))?;
-            self.remove_from(0)?;
+            let is_kept = job.keeps_replaced
+                && store.disk.format().get() >= replaced::SINCE
+                && store.disk.free_bytes()? >= self.free_bytes_min + 2 * RESERVE_BYTES;
+            self.remove_from(0, is_kept)?;
             store.write_snapshot(snapshot)?;
             // A scan takes entries after an unnoted Raft snapshot for a sign that the note was cut.
             if !job.entries.is_empty() {
@@ -174,7 +189,7 @@ impl Writer {
             store.key_files.write_unless_full()?;
             let term_at = |index| job.entries.iter().rfind(|it| it.index <= index).map(|it| it.term);
             overruled::keep_end_of(&store, first.index, term_at)?;
-            self.remove_from(first.index).map_err(|error| store.note_damage(error))?;
+            self.remove_from(first.index, false).map_err(|error| store.note_damage(error))?;
             self.append(job)?;
         }
         let last = job.entries.last().map(|entry| Position { term: entry.term, index: entry.index });
@@ -242,8 +257,8 @@ impl Writer {
         self.store.segments.lock().back().cloned()
     }
 
-    /// Newest first, so that a crash leaves no gap.
-    fn remove_from(&mut self, index: Commit) -> Result<()> {
+    /// Newest first, so that a crash leaves no gap. If `is_kept`, whole segments stay as [`replaced`] ones.
+    fn remove_from(&mut self, index: Commit, is_kept: bool) -> Result<()> {
         let disk = &self.store.disk;
         let is_cut = |last: &Segment| last.last >= index || last.first > index;
         if self.last_segment().is_some_and(|last| is_cut(&last)) {
@@ -262,7 +277,12 @@ impl Writer {
         while let Some(last) = self.last_segment().filter(is_cut) {
             (self.file, self.allocated_bytes) = (None, 0);
             if last.first >= index {
-                disk.remove(last.path())?;
+                if is_kept {
+                    self.store.has_replaced.store(true, Ordering::Relaxed);
+                    replaced::keep(disk, &last)?;
+                } else {
+                    disk.remove(last.path())?;
+                }
                 disk.sync_dir(FOLDER)?;
                 self.store.segments.lock().pop_back();
             } else {

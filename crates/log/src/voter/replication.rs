@@ -223,7 +223,7 @@ impl Voter {
             self.store.key_files.follow(&snapshot.state.keys, None);
             self.shared.layouts.adopt(snapshot.state.layout.clone());
             (self.state, self.applied) = (Some(snapshot.state.clone()), snapshot.position.index);
-            job.snapshot = Some(snapshot);
+            (job.snapshot, job.keeps_replaced) = (Some(snapshot), self.shared.config.has_replicas);
         }
         if let Some(first) = job.entries.first() {
             job.previous_term = self.raw.raft.raft_log.term(first.index - 1).unwrap_or(0);

@@ -5,9 +5,10 @@
 //! small it is kept for the slowest replica too, which would otherwise have to be copied whole. A replica that
 //! *is* being copied pins the log at its checkpoint, or a long copy would be out of date when it arrived.
 //!
-//! A voter that is sent a Raft snapshot loses its own entries, so two whole zones' [bases](super::bases) must have
-//! passed an entry too. And each voter keeps what its own zone's base has not passed. It may have helped to acknowledge
-//! later writes, and if its zone were the only one to survive, they could not be replayed across a gap.
+//! A voter that is sent a Raft snapshot keeps its own entries only for a recovery, and only while it has room. So two
+//! whole zones' [bases](super::bases) must have passed an entry too. And each voter keeps what its own zone's base has
+//! not passed. It may have helped to acknowledge later writes, and if its zone were the only one to survive, they could
+//! not be replayed across a gap.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
@@ -132,6 +133,11 @@ impl Voter {
         let kept_bytes_max = if self.short_of_room_since.is_some() { 0 } else { config.full_bytes / 2 };
         let is_crowded = self.store.trim_point(trimmable, kept_bytes_max).is_some_and(|due| due > base);
         reporter.is_log_crowded.store(is_crowded, Ordering::Relaxed);
+        if self.store.has_replaced.load(Ordering::Relaxed)
+            && (base >= self.store.snapshot_index() || self.short_of_room_since.is_some())
+        {
+            self.syncs.push(Job { removes_replaced: true, ..Job::default() });
+        }
         let through = self.store.trim_point(trimmable.min(base), 0);
         let through = through.filter(|&through| through > self.store.snapshot_index());
         let (Some(through), None) = (through, &self.trimming) else { return };

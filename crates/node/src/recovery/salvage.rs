@@ -16,19 +16,31 @@ use super::holders::Bridge;
 use crate::membership::FOUNDING_VERSION;
 
 /// The chains of intact entries that follow on from some store. Each has the layouts that it makes after `layout`, which
-/// is the newest that is known to be committed. There are none unless some log is damaged.
+/// is the newest that is known to be committed. Unless some log is damaged, they are only those that a Raft snapshot has
+/// cut off.
 pub(super) fn salvaged_logs(
     reports: &BTreeMap<NodeId, Report>,
     histories: &[Committed<'_>],
     layout: &Layout,
 ) -> Vec<Entries> {
-    if !reports.values().any(|report| is_damaged(&report.log)) {
+    let is_any_damaged = reports.values().any(|report| is_damaged(&report.log));
+    let gap_end = reports.values().filter_map(|report| end_of_gap(&report.log)).max();
+    if !is_any_damaged && gap_end.is_none() {
         return Vec::new();
     }
     let mut histories = Vec::from_iter(histories.iter().map(|it| History::new(it.terms, it.through)));
     histories.extend(reports.values().map(|report| report.log.saved_history.clone()));
     let chains = Chain::all_of(reports.values().flat_map(|report| &report.log.intact.pieces));
-    chains.into_iter().filter_map(|chain| salvage(chain, reports, &histories, layout)).collect()
+    let logs = chains.into_iter().filter_map(|chain| salvage(chain, reports, &histories, layout));
+    logs.filter(|log| is_any_damaged || Some(log.last) < gap_end).collect()
+}
+
+/// The commit of its Raft snapshot, if it has earlier entries that do not lead up to that.
+fn end_of_gap(log: &LogReport) -> Option<Commit> {
+    let (start, pieces) = (log.entries.as_ref()?.trimmed_through, &log.intact.pieces);
+    let begin = log.entries.as_ref()?.terms.term_at(start);
+    let is_bridged = pieces.iter().any(|it| Some(it.term) == begin && (it.first..=it.last).contains(&start));
+    (!is_bridged && pieces.iter().any(|piece| piece.first <= start)).then_some(start)
 }
 
 fn is_damaged(log: &LogReport) -> bool {

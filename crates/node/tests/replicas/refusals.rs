@@ -216,6 +216,32 @@ fn an_old_copy_of_a_lost_note_lets_no_recovery_drop_a_write_unasked() {
 }
 
 #[test]
+fn a_start_from_the_copy_of_a_note_on_a_full_disk_brings_no_refused_write_back() {
+    for_each_seed(async |world| {
+        let scene = Scene::new(world).await;
+        let (cluster, leader) = (&scene.cluster, scene.zone[0]);
+        let noted_bytes = world.disk(leader).contents()[NOTE].len();
+        let _ = scene.overrule(cluster.insert(scene.entry, &triples("stray")), sleep(3 * SECOND)).await;
+        scene.zone.into_iter().for_each(|node| world.kill(node));
+        world.disk(leader).edit(NOTE, |note| note[noted_bytes..].fill(0));
+        // The edit has also taken the room that the note holds in advance.
+        world.start(leader).disk.open(NOTE).unwrap().allocate(1 << 20).unwrap();
+        world.disk(leader).set_capacity(Some(0));
+        world.heal();
+        let damaged = world.disk(leader).contents().remove(NOTE).unwrap();
+        cluster.launch(leader).await.unwrap();
+        // Until its note is whole again. The next leader has yet to overrule the entry.
+        while world.disk(leader).contents()[NOTE] == damaged {
+            sleep(SECOND / 10_000).await;
+        }
+        (1..=cluster.config.nodes).for_each(|node| world.kill(node));
+        world.disk(leader).set_capacity(None);
+        assert!(!recover(cluster, &scene.zone).keeps_everything(), "only the copy says that it was refused");
+        assert_eq!(start_and_read(cluster, &scene.zone).await, BTreeSet::from_iter(triples("kept")));
+    });
+}
+
+#[test]
 fn a_voter_that_went_on_from_the_copy_of_its_note_is_no_doubt_once_it_has_caught_up() {
     for_each_seed(async |world| {
         let scene = Scene::new(world).await;

@@ -1,0 +1,29 @@
+//! The segments that a leader's Raft snapshot has replaced.
+//!
+//! They may hold writes that the voter's zone has acknowledged, and that its stores have not synced. So they stay until the
+//! zone's base has reached the Raft snapshot, unless the disk is short of room. Only a recovery reads them.
+
+use hexad_model::{Format, Result};
+use hexad_runtime::Disk;
+
+use super::FOLDER;
+use super::segment::Segment;
+
+pub(super) const SINCE: Format = Format::V16;
+const SUFFIX: &str = ".replaced";
+
+/// The segment that a file was, if it is one of these.
+pub(super) fn segment_named(name: &str) -> Option<Segment> {
+    Segment::named(name.strip_suffix(SUFFIX)?)
+}
+
+/// Takes a segment out of the log. The caller syncs the folder. This blocks.
+pub(super) fn keep(disk: &Disk, segment: &Segment) -> Result<()> {
+    disk.rename(segment.path(), segment.path() + SUFFIX)
+}
+
+/// This blocks.
+pub(super) fn remove_all(disk: &Disk) -> Result<()> {
+    let mut names = disk.list(FOLDER)?.into_iter().filter(|name| segment_named(name).is_some());
+    names.try_for_each(|name| disk.remove(format!("{FOLDER}/{name}")))
+}

@@ -1,0 +1,17 @@
+# A voter that was sent a Raft snapshot dropped writes that its zone had acknowledged
+
+Status: fixed from format 16 on
+
+Found by: the independent test of the log, on real processes. 0.2.0 has it too.
+
+**How it showed.** A node acknowledged 20 writes, and was killed before its next flush. The others wrote on, and trimmed their logs. It came back, and was still copying its shard when their disks were lost.
+A recovery gave none of the 20. Had the node stayed down, it would have given all.
+
+**Cause.** To install a Raft snapshot, a voter removed every segment, whatever its zone's base.
+
+**Fix.** It renames them to `*.segment.replaced`, and removes them once the base has reached the Raft snapshot. A purge waits for them as for any old segment.
+A recovery already joins intact entries from damaged logs. It now also does so for those that end before a gap.
+
+**Cost.** The room of the old log, until the zone has copied its shards. A voter that is short of disk drops them as before, since it must be able to catch up. Two other whole zones had synced those writes.
+
+**Test.** replicas: `a_voter_that_is_sent_a_raft_snapshot_keeps_its_entries_until_its_zone_has_passed_them`. It and the tester's script fail without the fix.
