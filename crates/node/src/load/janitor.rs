@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use hexad_log::{LoadId, LoadOutcome, LoadRecord};
 use hexad_model::{Commit, Error, Layout, Result};
+use hexad_runtime::Disk;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Call;
 use super::kept::Kept;
-use super::staging::{FOLDER, load_folder};
-use crate::Node;
+use super::staging::{FOLDER, load_folder, shard_folder};
+use crate::{Node, Replicas};
 
 /// The leader looks this many times within one timeout.
 const CHECKS_PER_TIMEOUT: u32 = 4;
@@ -125,15 +126,30 @@ async fn sweep(node: &Node, kept: &mut Kept) -> Result<()> {
     let has_ended = |load: &LoadId| *load <= layout.version && !layout.loads.contains(load);
     let ended = names.iter().filter_map(|name| name.parse().ok()).filter(has_ended).collect();
     for load in kept.review(node, &layout, ended).await {
-        if kept.release(node, &layout, load) {
-            let (disk, is_in_base) = (node.env().disk.clone(), node.log().standing().base >= layout.version);
-            // A recovery may have to replay the load on a folder from before it.
-            let remove = move || match !is_in_base && crate::replicas::folders::is_any_set_aside(&disk)? {
-                true => Ok(()),
-                false => disk.remove_dir(load_folder(load)),
+        if let Some(ended_by) = kept.release(node, &layout, load) {
+            // A node that has left the cluster is in no zone, and hears of no base.
+            let is_member = layout.placement.member(node.env().node).is_some();
+            let may_be_needed = is_member && node.log().standing().base < layout.version;
+            let (disk, replicas) = (node.env().disk.clone(), node.replicas().clone());
+            let remove = move || match may_be_needed && may_be_replayed(&disk, &replicas, load, ended_by)? {
+                true => Ok(false),
+                false => disk.remove_dir(load_folder(load)).map(|()| true),
             };
-            node.env().tasks.blocking(remove).await?;
+            if !node.env().tasks.blocking(remove).await? {
+                // A base rises only if somebody asks for it.
+                node.log().has_base(layout.version);
+            }
         }
     }
     Ok(())
+}
+
+/// Whether a recovery may have to replay the load on a folder from before it. This blocks.
+fn may_be_replayed(disk: &Disk, replicas: &Replicas, load: LoadId, ended_by: Commit) -> Result<bool> {
+    for shard in replicas.left_behind_by(load, ended_by)? {
+        if disk.exists(shard_folder(load, shard))? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

@@ -83,8 +83,8 @@ impl Kept {
         ended
     }
 
-    /// Whether this node can do without the files of `load`. If so it is forgotten, and the caller removes them.
-    pub fn release(&mut self, node: &Node, layout: &Layout, load: LoadId) -> bool {
+    /// If the replicas here can do without the files of `load`, it is forgotten, and this gives a commit by which it had ended.
+    pub fn release(&mut self, node: &Node, layout: &Layout, load: LoadId) -> Option<Commit> {
         let is_spent = match self.0.get(&load) {
             // A replica that has lost its store since then is marked, so no write relies on its having these files.
             // Its copy may need their room.
@@ -94,10 +94,7 @@ impl Kept {
             Some(load) => has_applied(node, layout, load.ended_by),
             None => has_applied(node, layout, layout.version),
         };
-        if is_spent {
-            self.0.remove(&load);
-        }
-        is_spent
+        is_spent.then(|| self.0.remove(&load).map_or(layout.version, |load| load.ended_by))
     }
 
     /// A load whose files cannot be measured is left out, and so is not kept.

@@ -39,7 +39,7 @@ pub(crate) fn load_folder(load: LoadId) -> PathBuf {
     Path::new(FOLDER).join(load.to_string())
 }
 
-fn shard_folder(load: LoadId, shard: ShardId) -> PathBuf {
+pub(super) fn shard_folder(load: LoadId, shard: ShardId) -> PathBuf {
     load_folder(load).join(shard.to_string())
 }
 

@@ -68,11 +68,6 @@ pub(crate) fn list(disk: &Disk) -> Result<Vec<Folder>> {
     Ok(folders)
 }
 
-/// Whether some shard has more than one whole folder.
-pub(crate) fn is_any_set_aside(disk: &Disk) -> Result<bool> {
-    Ok(list(disk)?.windows(2).any(|pair| pair[0].shard == pair[1].shard))
-}
-
 /// The history of each whole folder whose manifest can be read. This changes nothing.
 pub(crate) async fn histories(env: &Env) -> Result<Vec<History>> {
     let read_all =

@@ -229,6 +229,20 @@ impl Replicas {
         self.0.held.read().values().any(|held| held.replica.may_adopt_through(commit))
     }
 
+    /// The shards with a folder on which a recovery may have to replay a load that was open from `opened` until `ended_by`.
+    /// This blocks.
+    pub(crate) fn left_behind_by(&self, opened: Commit, ended_by: Commit) -> Result<Vec<ShardId>> {
+        let folders = folders::list(&self.0.env.disk)?;
+        let is_left_behind = |generations: &&[folders::Folder]| {
+            let Some(replica) = self.0.replica(generations[0].shard) else { return true };
+            // A store that has every snapshot since then leaves the older folders nothing to add.
+            let is_covered = || replica.store().is_some_and(|store| store.horizon() <= opened);
+            replica.is_left_behind(ended_by) || (generations.len() > 1 && !is_covered())
+        };
+        let shards = folders.chunk_by(|a, b| a.shard == b.shard).filter(is_left_behind);
+        Ok(shards.map(|generations| generations[0].shard).collect())
+    }
+
     /// As [`Replicas::may_adopt_through`], but only of the replicas that have a store.
     pub(crate) fn has_store_that_may_adopt_through(&self, commit: Commit) -> bool {
         let held = self.0.held.read();

@@ -158,6 +158,15 @@ impl Replica {
             || self.store().is_some_and(|store| store.has_unlisted_runs() && store.durable() < commit)
     }
 
+    /// Whether its folder may lack commits up to `commit` that it is or was responsible for, even if it rests.
+    pub fn is_left_behind(&self, commit: Commit) -> bool {
+        match self.role() {
+            Role::Unconfirmed => true,
+            Role::Retired { at, .. } => self.store().is_none_or(|store| store.durable() < at),
+            _ => self.store().is_some_and(|store| store.applied() < commit),
+        }
+    }
+
     pub fn store(&self) -> Option<Arc<ShardStore>> {
         self.view.borrow().store.clone()
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use hexad_log::LoadRecord;
+use hexad_log::{LoadOutcome, LoadRecord};
 use hexad_model::{Error, NodeId, Result};
 use hexad_node::load::Call;
 use hexad_node::recovery::{Plan, Report, inspect, inspect_beside};
@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::audit::{Triple, read_graph};
 use crate::recovery::triples;
-use crate::two_zones::{load_on, zones_that_recover};
+use crate::two_zones::{load_around, load_on, zones_that_recover};
 use crate::{for_each_seed, purge};
 
 /// The first zone of six nodes. Node 1 has the first shard, and node 4 the second.
@@ -100,6 +100,75 @@ fn a_zone_whose_only_voter_was_cut_off_for_long_goes_back_to_where_it_stopped() 
             format!("shard 0000-2048 can reach commit {}: that of node 1 ends at", plan.newest_seen);
         assert!(plan.doubts[0].contains(&missing), "{:?}", plan.doubts);
         assert_eq!(start_and_read(&cluster, &ZONE).await, written(0..10));
+    });
+}
+
+#[test]
+fn a_voter_that_is_sent_a_raft_snapshot_keeps_its_entries_until_its_zone_has_passed_them() {
+    for is_zone_lost in [true, false] {
+        for_each_seed(async |world| {
+            let cluster = TestCluster::start_with(world, forgetful(TestConfig::with_three_voters(6))).await;
+            write(&cluster, 0..5).await;
+            world.kill(4);
+            write(&cluster, 5..10).await;
+            world.kill(1);
+            write(&cluster, 10..100).await;
+            let files = || world.disk(1).files().into_iter();
+            let first = files().find(|file| file.contains(".segment")).unwrap();
+            cluster.restart(1).await.unwrap();
+            cluster.wait_until("node 1 has a Raft snapshot", || files().all(|file| file != first)).await;
+            sleep(Duration::from_secs(20)).await;
+            cluster.restart(1).await.unwrap();
+            sleep(Duration::from_secs(20)).await;
+
+            if is_zone_lost {
+                recover(&cluster, &ZONE);
+                assert_eq!(start_and_read(&cluster, &ZONE).await, written(0..10));
+            } else {
+                cluster.restart(4).await.unwrap();
+                cluster.wait_until("they are gone", || files().all(|file| !file.starts_with(&first))).await;
+                assert!(recover(&cluster, &ZONE).keeps_everything());
+            }
+        });
+    }
+}
+
+#[test]
+fn a_node_keeps_a_loads_files_for_the_folder_of_a_replica_that_has_moved_away() {
+    for_each_seed(async |world| {
+        let mut config = forgetful(TestConfig::with_three_voters(9));
+        config.settings.dead_after = Duration::from_secs(200);
+        let cluster = TestCluster::start_with(world, config).await;
+        write(&cluster, 0..5).await;
+        let shard = cluster.layout().placement.shards_of(4).next().unwrap().id;
+        let outcome = load_around(&cluster, shard, vec![4, 5, 6], || world.kill(4)).await;
+        let Ok(LoadOutcome::Committed(commit)) = outcome else { panic!("{outcome:?}") };
+        sleep(Duration::from_secs(150)).await;
+        world.kill(1);
+        write(&cluster, 5..100).await;
+        let has_moved = || cluster.node(2).log().layout().placement.shards_of(4).count() == 0;
+        cluster.wait_until("the shard has moved", has_moved).await;
+        cluster.restart(4).await.unwrap();
+        sleep(Duration::from_secs(40)).await;
+        assert!(recover(&cluster, &[1, 4, 7]).commit >= commit, "the zone has lost the load");
+    });
+}
+
+#[test]
+fn a_folder_that_is_set_aside_holds_no_files_of_a_later_load() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start_with(world, forgetful(TestConfig::with_three_voters(6))).await;
+        write(&cluster, 0..5).await;
+        world.kill(4);
+        write(&cluster, 5..10).await;
+        let shard = cluster.layout().placement.shards()[0].id;
+        cluster.node(1).replicas().report_corrupt(shard, &Error::Corrupt("a bad checksum".into()));
+        write(&cluster, 10..20).await;
+        load_on(&cluster, shard, vec![1, 2, 3]).await.unwrap();
+        sleep(Duration::from_secs(60)).await;
+        let disk = world.start(1).disk;
+        assert_eq!(disk.list("shards").unwrap().len(), 2, "the old folder waits for node 4");
+        assert_eq!(disk.list("loads").unwrap(), [""; 0]);
     });
 }
 

@@ -30,6 +30,16 @@ fn with_slow_copies(config: TestConfig) -> TestConfig {
 
 /// Takes a bulk load of one empty file up to its commit. Only `holders` get the file.
 pub async fn load_on(cluster: &TestCluster, shard: ShardId, holders: Vec<NodeId>) -> Result<LoadOutcome> {
+    load_around(cluster, shard, holders, || ()).await
+}
+
+/// As [`load_on`], with a `fault` just before the commit.
+pub async fn load_around(
+    cluster: &TestCluster,
+    shard: ShardId,
+    holders: Vec<NodeId>,
+    fault: impl FnOnce(),
+) -> Result<LoadOutcome> {
     let opened =
         LoadRecord::Open { token: cluster.node(1).env().random.u64() }.answer(&cluster.node(1)).await;
     let Ok(LoadOutcome::Done(load)) = opened else { panic!("{opened:?}") };
@@ -40,6 +50,7 @@ pub async fn load_on(cluster: &TestCluster, shard: ShardId, holders: Vec<NodeId>
     }
     let step = async |step| LoadRecord::Step(load, step).answer(&cluster.node(1)).await;
     step(LoadStep::PinHubs(Vec::new())).await.unwrap();
+    fault();
     step(LoadStep::Commit(vec![Staged { shard, files: vec!["run".into()], holders, offered_after: load }]))
         .await
 }
