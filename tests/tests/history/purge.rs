@@ -232,6 +232,18 @@ fn requests_that_only_delete_or_read_erased_text_do_not_store_it_again() {
 }
 
 #[test]
+fn it_ends_although_nodes_get_their_first_vote_during_its_last_step() {
+    let mut cluster = Cluster::builder().nodes(1).start();
+    update(&cluster, &format!("INSERT DATA {{ <urn:s> <urn:p> '{SECRET}' }}"));
+    update(&cluster, "DELETE WHERE { ?s ?p ?o }");
+    let purge = |cluster: &Cluster, method| cluster.request(1, method, "/admin/purge").send();
+    purge(&cluster, "POST").ok();
+    wait_until("the terms are erased", || !purge(&cluster, "GET").ok().text().contains("unused terms"));
+    cluster.grow_to(3);
+    wait_until("the purge ends", || purge(&cluster, "GET").status == 204);
+}
+
+#[test]
 fn the_log_of_a_retired_node_is_emptied_too() {
     let cluster = Cluster::builder().nodes(4).set("shards", "1").set("http.slow_query", "0s").start();
     cluster.update(4, &format!("INSERT DATA {{ <urn:a> <urn:name> '{SECRET}' }}")).ok();

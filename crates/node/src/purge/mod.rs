@@ -15,7 +15,7 @@ mod tags;
 mod terms;
 
 use std::collections::BTreeSet;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -50,6 +50,8 @@ pub(crate) struct Purging {
     surroundings: OnceLock<Box<dyn Surroundings>>,
     /// The end of the last purge after which this process has found no old file.
     cleaned_for: AtomicU64,
+    /// Whether it may have got one since. It stays ready meanwhile.
+    must_look_again: AtomicBool,
     scans: AtomicU64,
     /// What keeps this node from erasing terms, if it leads.
     obstacle: Mutex<Option<String>>,

@@ -5,13 +5,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
-use hexad_log::{LogFiles, PurgeStep, Record};
+use hexad_log::{LogFiles, LogStatus, PurgeStep, Record};
 use hexad_model::{Commit, Error, Format, Layout, NodeId, Purge, Result};
 use hexad_runtime::{Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{APPEND_TIMEOUT, RETRY_GAP};
+use super::{APPEND_TIMEOUT, Purging, RETRY_GAP};
 use crate::recovery::{KEPT_FOLDER, undo::UNDONE_FOLDER};
 use crate::{Node, load};
 
@@ -62,7 +62,11 @@ pub(super) fn answer_peers(node: &Arc<Node>) {
     let this = node.clone();
     node.env().net.handle(move |_, AskRemains { layout_version }| {
         let node = this.clone();
-        async move { find(&node, node.log().layout_at_least(layout_version).await?).await }
+        async move {
+            let remains = find(&node, node.log().layout_at_least(layout_version).await?).await?;
+            node.purging.must_look_again.fetch_or(!remains.old.is_empty(), Relaxed);
+            Ok(remains)
+        }
     });
 }
 
@@ -73,11 +77,18 @@ async fn find(node: &Arc<Node>, layout: Arc<Layout>) -> Result<Remains> {
 
 /// Does what the node's other parts would otherwise put off, until it has no old file.
 pub(super) async fn keep_cleaning(node: Arc<Node>) {
-    let (log, cleaned_for) = (node.log(), &node.purging.cleaned_for);
-    let is_due = |layout: &Arc<Layout>| layout.purge.began_at > cleaned_for.load(Relaxed);
+    let (log, Purging { cleaned_for, must_look_again, .. }) = (node.log(), &node.purging);
     let (mut layouts, mut trim_gap, mut next_trim) = (log.watch_layout(), TRIM_GAP_MIN, Instant::now());
-    while layouts.wait_for(is_due).await.is_ok() {
+    let mut had_log = false;
+    while layouts.wait_for(|layout| !layout.purge.is_blank()).await.is_ok() {
         sleep(RETRY_GAP).await;
+        // A new voter is sent the entries that the leader has yet to trim.
+        let LogStatus { disk_bytes, is_abstaining, .. } = log.status();
+        let has_log = disk_bytes > 0 && !is_abstaining;
+        must_look_again.fetch_or(!std::mem::replace(&mut had_log, has_log) && has_log, Relaxed);
+        if log.layout().purge.began_at <= cleaned_for.load(Relaxed) && !must_look_again.load(Relaxed) {
+            continue;
+        }
         // Until then the layout may be another history's.
         if node.arrival.get().is_none() {
             continue;
@@ -97,6 +108,7 @@ pub(super) async fn keep_cleaning(node: Arc<Node>) {
         if remains.old.is_empty() {
             node.forget_cached_terms();
             cleaned_for.store(layout.purge.ended_at, Relaxed);
+            must_look_again.store(false, Relaxed);
             trim_gap = TRIM_GAP_MIN;
         } else if remains.has_old_entries && log.has_base(needed) && Instant::now() >= next_trim {
             // A later turn makes up for a failure.
