@@ -94,6 +94,10 @@ impl MissedTags {
     }
 
     pub fn note_text(&mut self, text: &str) {
+        // A piece of a URL, such as `/en-gb/`, is no second spelling.
+        if text.contains('/') && !has_capitals(text) {
+            return;
+        }
         self.in_lower_case.extend(tags_in(text).filter(|it| !has_capitals(it)).map(String::from));
     }
 
