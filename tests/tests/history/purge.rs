@@ -269,13 +269,16 @@ fn a_node_that_was_away_answers_no_query_until_it_has_purged_itself() {
     wait_until("only that node is left", || {
         cluster.request(2, "GET", "/admin/purge").send().text().lines().all(|line| line.starts_with("node 3"))
     });
-    // The launcher must have gone: if it exits while the node is paused, the kernel ends that with a SIGHUP.
-    cluster.restart(3);
-    wait_until("it answers", || cluster.query_request(3, COUNT).send().is_ok());
+    // The launcher must have ended before the pause, or the kernel hangs the stopped node up as an orphan.
+    std::thread::scope(|scope| {
+        scope.spawn(|| cluster.restart(3));
+        wait_until("it answers", || cluster.query_request(3, COUNT).send().is_ok());
+    });
     cluster.pause(3);
     let found = files_with_secret(cluster.data_dir(3));
     cluster.resume(3);
     assert_eq!(found, [] as [PathBuf; 0]);
+    cluster.up();
 }
 
 #[test]
