@@ -58,7 +58,7 @@ async fn sweep_step(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>)
 
 /// Whether the erasures of `tick` may be applied yet. An erasure raises the horizon, and the zone may need the store as it
 /// was at its base. The leader has waited for the bases of all nodes that it could reach. On any other this fails, so that
-/// the replica is copied, and its folder stays until the base has passed.
+/// the replica is copied, and its folder stays until the base has passed. A retired one has successors, and just waits.
 pub(super) fn may_erase(
     shared: &Shared,
     replica: &Replica,
@@ -68,12 +68,12 @@ pub(super) fn may_erase(
     for (commit, event) in &tick.events {
         if let ShardEvent::Erase(erasure) = event
             && *commit > store.applied().max(replica.erases_through.load(Relaxed))
-            && replica.role() == Role::Assigned
+            && !matches!(replica.role(), Role::HalfOf(_))
             && !shared.log.has_base(erasure.horizon)
         {
             // A node that has just started does not know its base yet.
             let is_known = shared.log.standing().is_recorded;
-            return if is_known {
+            return if is_known && replica.role() == Role::Assigned {
                 replica.refused_erasure.store(*commit, Relaxed);
                 Err((*commit, Error::Unavailable("its zone has missed a purge".into())))
             } else {

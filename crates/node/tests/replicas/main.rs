@@ -28,6 +28,7 @@ mod lost_sides;
 mod many_loaders;
 mod membership;
 mod missed_loads;
+mod missed_purge;
 mod moves;
 mod notes;
 mod old_voters;
