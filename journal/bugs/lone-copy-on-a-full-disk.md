@@ -13,6 +13,6 @@ Found by: the tester of the fix for [an old copy](old-copy-hides-a-damaged-note.
 **Fix.** The entry is now in a name, `unwitnessed-TERM-INDEX`, which is a hard link to the note's copy. That takes no block and no inode, and has no contents that could be damaged. Just to do without the mark would again let a recovery drop a write unasked.
 A full voter can remove overruled entries before it has room for new ones. So the mark also lapses once a sound log has only committed entries.
 
-**What is left.** A start still waits for room if not even a name fits. That was seen on a tmpfs without inodes, which counts each link as one. It also waits if the copy is old too, or if a cut has freed the note's room. Nothing is lost.
+**What is left.** A start still waits for room if not even [the name of the commit index](voter-out-of-inodes.md) makes room for the mark. It also waits if the copy is old too, or if a cut has freed the note's room. Nothing is lost.
 
 **Tests.** log: `a_leader_that_lost_its_last_records_amid_a_write_starts_on_a_full_disk`. replicas: `a_start_from_the_copy_of_a_note_on_a_full_disk_brings_no_refused_write_back`, which fails with the first fix.

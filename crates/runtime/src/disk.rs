@@ -334,6 +334,7 @@ impl Disk {
         self.writable()?.sync_dir(&path).map_err(failed("sync", self.shown(&path)))
     }
 
+    /// The room for new files, so 0 on a disk that is out of inodes.
     pub fn free_bytes(&self) -> Result<u64> {
         self.volume.free_bytes().map_err(failed("measure", &self.top))
     }
@@ -538,6 +539,15 @@ impl Volume for Folder {
 
     fn free_bytes(&self) -> io::Result<u64> {
         let stats = rustix::fs::fstatvfs(&self.handle)?;
+        // Some file systems have no limit on inodes, and show none as free. So a nameless file is tried.
+        #[cfg(target_os = "linux")]
+        if stats.f_files > 0 && stats.f_favail == 0 {
+            use rustix::fs::{Mode, OFlags, openat};
+            let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
+            if let Err(rustix::io::Errno::NOSPC) = openat(&self.handle, ".", flags, Mode::empty()) {
+                return Ok(0);
+            }
+        }
         Ok(stats.f_bavail * stats.f_frsize)
     }
 

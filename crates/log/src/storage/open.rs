@@ -142,7 +142,14 @@ fn scan_and_set_aside(disk: &Disk, on_damage: OnDamage) -> Result<Scan> {
         scan.doubted = scan.doubted.max(last);
     }
     // Nor will it show that it was made from the copy.
-    if let Some(last) = scan.unwitnessed() {
+    if let Some(last) = scan.unwitnessed()
+        && let Err(error) = unwitnessed::write(disk, last)
+    {
+        if disk.free_bytes()? > 0 {
+            return Err(error);
+        }
+        // Even a name can take room. The hint gives up its own, since any power cut may take it anyway.
+        disk.remove(COMMIT_INDEX_FILE)?;
         unwitnessed::write(disk, last)?;
     }
     // The note is about to be made to fit the log. Nothing would then keep the hint from vouching for overruled entries.
