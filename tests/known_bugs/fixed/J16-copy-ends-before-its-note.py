@@ -32,14 +32,18 @@ def case(cluster):
         idle.unlink()
         cluster.down()
     aside.rename(real)
+    # So it is named if the copy lacks the commit of the backup before.
+    skipping = idle.with_name(idle.name.replace("backup-000001", "backup-000002"))
+    assert skipping != idle
 
     cluster.down()
     shutil.rmtree(cluster.dir)
     start_small(cluster)
-    done = cluster.hexad("restore", place)
-    if done.returncode != 0:
-        expect("--at" in done.stderr, f"a plain restore fails: {done.stderr}")
-        cluster.hexad("restore", place, "--at", commit, check=True)
+    for name in (idle, skipping):
+        idle.rename(name)
+        done = cluster.hexad("restore", place)
+        expect(done.returncode == 1 and "--at" in done.stderr, f"a restore beside {name.name} exits with {done.returncode}")
+    cluster.hexad("restore", place, "--at", commit, check=True)
     rows = cluster.rows("SELECT ?o { :s :is ?o }")
     expect(rows == [":real", ":shared"], f"a restore gives {rows}")
 

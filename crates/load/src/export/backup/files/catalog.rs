@@ -235,7 +235,7 @@ impl<'a> Catalog<'a> {
                 self.commits(),
                 place = self.place.name
             ))),
-            _ if at.is_none() && self.rivals_of_latest().any(|it| manifest.lacks(it.last_write)) => {
+            _ if at.is_none() && self.rivals_of_latest(&manifest).any(|it| manifest.lacks(it.last_write)) => {
                 Err(Error::Invalid(format!(
                     "two copies of one cluster have backed up to {} at once, and the latest, of commit {}, lacks a write \
                      of the other. Choose one of the commits {:?} with --at",
@@ -249,9 +249,15 @@ impl<'a> Catalog<'a> {
     }
 
     /// The backups with the latest one's id that it may not have seen. Its command may have ended before it left a note.
-    fn rivals_of_latest(&self) -> impl Iterator<Item = &Entry> {
-        self.entries.split_last().into_iter().flat_map(|(latest, others)| {
-            others.iter().filter(|it| it.cluster_id == latest.cluster_id && it.number >= latest.number)
+    fn rivals_of_latest(&self, manifest: &FilesManifest) -> impl Iterator<Item = &Entry> {
+        let first = manifest.numbering.as_ref().map(|own| own.number_of(1));
+        self.entries.split_last().into_iter().flat_map(move |(latest, others)| {
+            // It may have skipped a number. But it need not have the writes of a backup from before its restore.
+            let skipped =
+                move |it: &Entry| latest.number.saturating_sub(it.number) == 1 && Some(it.commit) >= first;
+            others.iter().filter(move |it| {
+                it.cluster_id == latest.cluster_id && (it.number >= latest.number || skipped(it))
+            })
         })
     }
 
