@@ -346,6 +346,24 @@ fn the_protocols_dataset_applies_only_to_where_clauses() {
 }
 
 #[test]
+fn an_empty_graph_block_in_delete_where_needs_its_graph() {
+    let cluster = Cluster::builder().nodes(1).start();
+    for (pattern, left) in [
+        ("GRAPH <urn:absent> {} <urn:a> <urn:p> ?o", 1),
+        ("<urn:a> <urn:p> ?o GRAPH ?o { } .", 1),
+        ("<urn:a> <urn:p> ?o GRAPH <urn:g> {} GRAPH <urn:absent> {}", 1),
+        ("GRAPH <urn:g> {}", 1),
+        ("GRAPH <urn:g> {} <urn:a> <urn:p> ?o", 0),
+        ("<urn:a> <urn:p> ?o GRAPH ?g {}", 0),
+    ] {
+        cluster.update(1, "INSERT DATA { <urn:a> <urn:p> <urn:b> GRAPH <urn:g> { <urn:a> <urn:p> 1 } }").ok();
+        cluster.update(1, &format!("DELETE WHERE {{ {pattern} }}")).ok();
+        assert_eq!(cluster.select(1, "SELECT * { ?s ?p ?o }").len(), left, "{pattern}");
+        assert_eq!(cluster.select(1, "SELECT * { GRAPH ?g { ?s ?p ?o } }").len(), 1, "{pattern}");
+    }
+}
+
+#[test]
 fn each_operation_keeps_its_own_base() {
     let cluster = Cluster::start(1);
     let insert = "INSERT { <urn:a> <urn:z> ?o } WHERE { BIND(IRI('x') AS ?o) }";

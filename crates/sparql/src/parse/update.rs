@@ -133,7 +133,7 @@ impl Parser<'_, '_> {
 
     fn delete_where(&mut self) -> Result<Operation> {
         let spent_bytes = self.limits.spent_bytes;
-        let quads = self.quads(Usage::DeleteWhere, None, Some)?;
+        let (quads, empty_graphs) = self.quads_and_empty_graphs(Usage::DeleteWhere, None, Some)?;
         // The template is the pattern too, so it is held twice.
         self.limits.spend(self.limits.spent_bytes - spent_bytes + NODE_BYTES)?;
         let mut blocks = Vec::new();
@@ -149,6 +149,9 @@ impl Parser<'_, '_> {
                 GraphNamePattern::NamedNode(name) => GraphPattern::Graph { name: name.into(), inner },
                 GraphNamePattern::Variable(name) => GraphPattern::Graph { name: name.into(), inner },
             });
+        }
+        for name in empty_graphs {
+            blocks.push(GraphPattern::Graph { name, inner: Box::default() });
         }
         let pattern = Box::new(match blocks.is_empty() {
             true => GraphPattern::default(),
@@ -166,7 +169,17 @@ impl Parser<'_, '_> {
         with: Option<&NamedNode>,
         narrow: fn(QuadPattern) -> Option<T>,
     ) -> Result<Vec<T>> {
-        let (mut quads, mut block) = (Vec::new(), Triples::new(usage));
+        Ok(self.quads_and_empty_graphs(usage, with, narrow)?.0)
+    }
+
+    /// In a `DELETE WHERE`, it also gives the graphs of blocks without triples. These match only if the graph exists.
+    fn quads_and_empty_graphs<T>(
+        &mut self,
+        usage: Usage,
+        with: Option<&NamedNode>,
+        narrow: fn(QuadPattern) -> Option<T>,
+    ) -> Result<(Vec<T>, Vec<NamedNodePattern>)> {
+        let (mut quads, mut empty_graphs, mut block) = (Vec::new(), Vec::new(), Triples::new(usage));
         let mut read_into = |parser: &mut Self, graph: Option<NamedNodePattern>| {
             let (graph, graph_bytes) = match graph {
                 None => (GraphNamePattern::DefaultGraph, 0),
@@ -199,10 +212,16 @@ impl Parser<'_, '_> {
                     _ => parser.iri_of(token)?.into(),
                 };
                 parser.check_graph(&graph, token.at)?;
-                parser.bracketed(["{", "}"], |parser| read_into(parser, Some(graph)))?;
+                parser.bracketed(["{", "}"], |parser| {
+                    if usage != Usage::DeleteWhere || parser.is_at_triples()? {
+                        return read_into(parser, Some(graph));
+                    }
+                    empty_graphs.push(graph);
+                    parser.limits.count_operators(1)
+                })?;
                 parser.tokens.take(".")?;
             }
         })?;
-        Ok(quads)
+        Ok((quads, empty_graphs))
     }
 }
