@@ -22,7 +22,7 @@ def start_with_capped_endpoint(cluster):
                 http("POST", cluster.urls[1] + "/sparql?default-graph-uri=urn:remote", query, headers).text)
             rows = result["results"]["bindings"]
             sent.append(("VALUES" in query, len(rows)))
-            rows.sort(key=lambda row: row["x"]["value"])
+            rows.sort(key=lambda row: row.get("x", {}).get("value", ""))
             del rows[ROWS_MAX:]
             self.send_response(200)
             self.send_header("Content-Type", headers["Accept"])
