@@ -23,7 +23,7 @@ Virtuoso 7.2.5.1 was run with `ResultSetMaxRows=100`, on 2,496 triples. Each ans
 - **Not chosen.** A count of every answer runs each pattern twice. It also differs from a whole answer if the data has grown or the pattern is random, so sound queries would fail. A last row as a marker needs an `ORDER BY`.
 - **Test.** `federation::row_caps`. With Virtuoso 7.2.5 behind a proxy that drops its headers, three cut answers got a 400. Whole ones of 2, 100, 9,999 and exactly 10,000 solutions passed.
 - **Cost.** One more request for each query, endpoint and node, and again when an answer outgrows the last product. It has about as many solutions as the answer, of one number each. A whole answer of exactly the cap fails if the data grows before its count.
-- **What remains.** An endpoint that fails on the product is believed, or those with SPARQL 1.0 or a limit on the rate of requests would break. A cap of one is not sought. A cut by time or bytes that leaves a well-formed document has no fixed length, and looks like data that changes.
+- **What remains.** An endpoint that fails on the product is believed, [except by an update that deletes](J31-probe-gets-a-429.md), or those with SPARQL 1.0 or a limit on the rate of requests would break. A cap of one is not sought. A cut by time or bytes that leaves a well-formed document has no fixed length, and looks like data that changes.
 - **Its independent test** found [a loss with `SILENT`](silent-service-at-its-cap.md), and two further costs:
   - The further request used up a limit of two a second, so the next `SERVICE` failed. A request now waits for a short `Retry-After` (`a_request_waits_if_the_test_for_a_cap_has_used_up_the_rate`). A limit with a longer one, or none, is still reached sooner than before, and `SILENT` hides one with none.
   - An `ASK` or a small `LIMIT` over a cut answer gets a 400, as it always did with Virtuoso's header (`J31-part-of-a-cut-answer-is-enough.py`, expected to fail). The operator does not know that a part would do. The check stays, since a wrong answer is worse than a refusal. Three fixes were weighed, and none was built:

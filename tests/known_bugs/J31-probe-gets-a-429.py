@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """An endpoint cuts answers at 100 rows, and allows one request a minute. Its 429 with `Retry-After` to the probe for a cap
-must not make the cut answer count as whole."""
+must not make a query take the cut answer for whole."""
 import json
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -36,9 +36,9 @@ def case(cluster):
     start_small(cluster, "--set", f"http.services=['{A}']")
     ours, theirs = ("".join(f":s{n} {p} 1 . " for n in range(count)) for p, count in ((":q", 200), (":listed", 198)))
     must(cluster.update(f"INSERT DATA {{ {ours} GRAPH :remote {{ {theirs} }} }}"))
-    reply = cluster.update(f"DELETE {{ ?s :q ?o }} WHERE {{ ?s :q ?o FILTER NOT EXISTS {{ SERVICE <{A}> {{ ?s :listed ?x }} }} }}")
-    left = len(cluster.rows("SELECT * { ?s :q ?o }"))
-    expect(left == (198 if reply.status == 204 else 200), f"a {reply.status}, and {left} of 200 rows are left; 2 were to go")
+    rows = cluster.rows(f"SELECT ?s {{ ?s :q ?o FILTER NOT EXISTS {{ SERVICE <{A}> {{ ?s :listed ?x }} }} }}")
+    if rows != 400:
+        expect(len(rows) == 2, f"it gives {len(rows)} rows in place of 2")
 
 
 main(case)

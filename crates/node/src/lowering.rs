@@ -18,6 +18,8 @@ pub enum Statement {
     Probe(Arc<Query>),
     /// One whose rows say what an update deletes.
     Deleting(Arc<Query>),
+    /// One whose rows, from a `SERVICE`, are inserted by an update that deletes in another operation.
+    Replacing(Arc<Query>),
     /// Only for a client that may read all graphs.
     Lowered(Arc<Program>),
 }
@@ -32,7 +34,7 @@ impl From<Query> for Statement {
 pub(crate) async fn lower(tasks: &Tasks, request: &QueryRequest) -> Result<Arc<Program>> {
     let order = if request.scope.graphs.is_all() { RowOrder::Any } else { RowOrder::ByTerms };
     let (query, order) = match &request.query {
-        Statement::Parsed(query) | Statement::Deleting(query) => (query, order),
+        Statement::Parsed(query) | Statement::Deleting(query) | Statement::Replacing(query) => (query, order),
         Statement::Probe(query) => (query, RowOrder::Any),
         Statement::Lowered(program) if order == RowOrder::Any => return Ok(program.clone()),
         Statement::Lowered(_) => return Err(Error::Internal("the plan was made for other rights".into())),

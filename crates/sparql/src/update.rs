@@ -59,6 +59,18 @@ pub enum Operation {
     },
 }
 
+impl Operation {
+    /// Whether it is of a kind that can take triples out of a graph.
+    pub fn may_remove(&self) -> bool {
+        match self {
+            Self::InsertData { .. } | Self::Load { .. } | Self::Create { .. } => false,
+            Self::DeleteData { .. } | Self::Clear { .. } | Self::Drop { .. } => true,
+            Self::DeleteInsert { delete, .. } => !delete.is_empty(),
+            Self::Transfer { kind, .. } => *kind != Transfer::Add,
+        }
+    }
+}
+
 /// The ways to put one graph's triples in another.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Transfer {

@@ -207,6 +207,45 @@ fn a_quota_that_the_test_for_a_cap_has_used_up_costs_no_triple() {
 }
 
 #[test]
+fn an_update_that_deletes_does_not_trust_an_answer_that_could_not_be_tested() {
+    let remote = "{ ?s <urn:p> ?o FILTER(true) }";
+    let prune =
+        format!("DELETE {{ ?s ?p ?o }} WHERE {{ ?s <urn:q> ?o ; ?p ?o MINUS {{ SERVICE {remote} }} }}");
+    let refill = format!("CLEAR DEFAULT; INSERT {{ ?s <urn:q> ?o }} WHERE {{ SERVICE {remote} }}");
+    let limited = |refusal| Endpoint { quota: (1, refusal), ..CAPPED };
+    let without = |refused_words, cap| Endpoint { refused_words, cap, ..CAPPED };
+    for (endpoint, status, left) in [
+        (limited("HTTP/1.0 429 No\r\nRetry-After: 60\r\n\r\n"), 400, 62),
+        (limited("HTTP/1.0 503 No\r\n\r\n"), 400, 62),
+        (limited(""), 400, 62),
+        (without(&["hexad_a"], 37), 400, 62),
+        (without(&["hexad_a"], 1000), 204, 60),
+        (without(&["hexad_a", "COUNT"], 1000), 204, 60),
+        (Endpoint { headers: "X-SPARQL-MaxRows: 61\r\n", cap: 61, ..CAPPED }, 204, 60),
+    ] {
+        for (update, silent) in [(&prune, "SERVICE"), (&refill, "SERVICE SILENT")] {
+            let (cluster, service, _) = start(endpoint);
+            let ours = String::from_iter((0..62).map(|n| format!("<urn:s> <urn:q> {n} . ")));
+            cluster.update(1, &format!("INSERT DATA {{ {ours} }}")).ok();
+            let reply = cluster.update(1, &update.replace("SERVICE", &service.replace("SERVICE", silent)));
+            let rows = cluster.select(1, "SELECT * { ?s ?p ?o }").len();
+            assert_eq!((reply.status, rows), (status, left), "{update}: {}", reply.text());
+            assert!(status == 204 || reply.text().contains("37 solutions is whole"), "{}", reply.text());
+        }
+    }
+}
+
+#[test]
+fn a_quota_of_one_request_is_enough_to_read_or_to_insert() {
+    let quota = (1, "HTTP/1.0 429 No\r\nRetry-After: 60\r\n\r\n");
+    let (cluster, service, _) = start(Endpoint { triples: 5, quota, ..CAPPED });
+    assert_eq!(cluster.select(1, &format!("SELECT * {{ {service} {{ ?s <urn:p> ?o }} }}")).len(), 5);
+    let (cluster, service, _) = start(Endpoint { triples: 5, quota, ..CAPPED });
+    cluster.update(1, &format!("INSERT {{ ?s <urn:q> ?o }} WHERE {{ {service} {{ ?s <urn:p> ?o }} }}")).ok();
+    assert_eq!(cluster.select(1, "SELECT * { ?s ?p ?o }").len(), 5);
+}
+
+#[test]
 fn a_delete_goes_on_without_a_silent_endpoint_that_is_out_of_reach() {
     // Nothing can listen on port 0, and the other endpoint is not allowed.
     let (cluster, _) = node_beside("http://127.0.0.1:0");

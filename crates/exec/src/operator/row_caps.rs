@@ -2,7 +2,7 @@
 //!
 //! A count of the pattern cannot show that alone, since the data may have changed or the pattern be random. So the
 //! [`SERVICE`](super::service) is first asked for a longer answer that needs no data. Only if that ends at the same length
-//! is the pattern counted.
+//! is the pattern counted, or if it fails where [a doubt must not pass](Doubt::Fails).
 
 use futures::TryStreamExt;
 use hexad_model::{Error, Result, TermParts};
@@ -29,25 +29,43 @@ impl Request {
     }
 }
 
+/// What becomes of an answer whose endpoint fails the test for a cap, as it does once a quota is used up.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Doubt {
+    Passes,
+    /// Unless the endpoint confirms the answer's length.
+    Fails,
+}
+
 /// Fails if the `endpoint` has cut its answer to the `request`, which had `len` solutions.
 pub(super) async fn require_whole(
     site: &dyn Site,
     endpoint: &str,
     request: &Request,
     len: usize,
+    doubt: Doubt,
 ) -> Result<()> {
-    if len < CAP_MIN || !is_cap(site, endpoint, len).await? || ends_at(site, endpoint, request, len).await? {
+    let why = match is_cap(site, endpoint, len).await? {
+        Some(true) => {
+            format!("it cuts long answers at {len} solutions; narrow the pattern, or give it a LIMIT")
+        }
+        None if doubt == Doubt::Fails => format!(
+            "it did not confirm that its answer of {len} solutions is whole, and this update deletes; try again later, \
+             or insert the answer with an update of its own and check it"
+        ),
+        _ => return Ok(()),
+    };
+    if ends_at(site, endpoint, request, len).await? {
         return Ok(());
     }
-    Err(Error::Capped(format!(
-        "SERVICE <{endpoint}> failed: it cuts long answers at {len} solutions; narrow the pattern, or give it a LIMIT"
-    )))
+    Err(Error::Capped(format!("SERVICE <{endpoint}> failed: {why}")))
 }
 
-async fn is_cap(site: &dyn Site, endpoint: &str, len: usize) -> Result<bool> {
+/// `None` if the endpoint fails.
+async fn is_cap(site: &dyn Site, endpoint: &str, len: usize) -> Result<Option<bool>> {
     let (longest, key) = (&site.share.longest_answers, xxh3_128(endpoint.as_bytes()));
-    if longest.lock().get(&key).is_some_and(|&longest| longest > len) {
-        return Ok(false);
+    if len < CAP_MIN || longest.lock().get(&key).is_some_and(|&longest| longest > len) {
+        return Ok(Some(false));
     }
     // A product keeps the request short. It has no `LIMIT`, which would lift a cap that is only a default.
     let side = (2..).find(|side: &usize| side.pow(3) > len).unwrap_or(len);
@@ -55,9 +73,9 @@ async fn is_cap(site: &dyn Site, endpoint: &str, len: usize) -> Result<bool> {
     let query = format!(
         "SELECT ?hexad_a {{ VALUES ?hexad_a {{ {values}}} VALUES ?hexad_b {{ {values}}} VALUES ?hexad_c {{ {values}}} }}"
     );
-    let Some(given) = column(site, endpoint, query, "hexad_a").await? else { return Ok(false) };
+    let Some(given) = column(site, endpoint, query, "hexad_a").await? else { return Ok(None) };
     longest.lock().insert(key, given.bound.max(len));
-    Ok(given.bound == len)
+    Ok(Some(given.bound == len))
 }
 
 /// Whether the `endpoint` confirms that the `request` has no more than `len` solutions.

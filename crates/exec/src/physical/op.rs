@@ -101,6 +101,8 @@ pub(crate) enum Op {
     },
     /// As [`Op::Rank`], by text. Only a cluster of format 15 is sent this.
     RankByText(TextRanking),
+    /// As [`Op::Call`], but an answer that may be cut fails. Only a cluster of format 16 is sent this.
+    StrictCall(Call),
 }
 
 /// The starts of two sort keys. A key is within them unless it differs from one and is beyond it, so an empty one bounds nothing.
@@ -132,7 +134,8 @@ impl Op {
             Self::Reduce(Reduce { fold: Fold::Aggregates(functions), .. }) => {
                 functions.iter().map(Function::size_bytes).sum()
             }
-            Self::Call(Call { endpoint_text, remote, .. }) => {
+            Self::Call(Call { endpoint_text, remote, .. })
+            | Self::StrictCall(Call { endpoint_text, remote, .. }) => {
                 let names = remote.columns.iter().map(|column| size_of_val(column) + column.name.len());
                 endpoint_text.len() + remote.pattern.len() + names.sum::<usize>()
             }
@@ -175,6 +178,7 @@ impl Op {
             | Self::Test(_)
             | Self::KeepIf { .. }
             | Self::Call(_)
+            | Self::StrictCall(_)
             | Self::Rank(_)
             | Self::RankByText(_)
             | Self::SortKeysWithin { .. }
@@ -215,7 +219,7 @@ impl Op {
     pub fn runs_anywhere(&self) -> bool {
         match self {
             // Which rows share a request to an endpoint is planned by tasks.
-            Self::Match(_) | Self::Test(_) | Self::Graph(_) | Self::Call(_) => false,
+            Self::Match(_) | Self::Test(_) | Self::Graph(_) | Self::Call(_) | Self::StrictCall(_) => false,
             Self::Nested { ops, .. } => ops.iter().all(Self::runs_anywhere),
             Self::Union(arms) => arms.iter().flatten().all(Self::runs_anywhere),
             _ => true,

@@ -102,7 +102,7 @@ impl Describer<'_> {
             Op::RankByText(ranking) => {
                 format!("best first by the text of {}", self.vars_text(&[ranking.by.var]))
             }
-            Op::Call(_) => "call a service".into(),
+            Op::Call(_) | Op::StrictCall(_) => "call a service".into(),
             Op::SkipRepeats => "skip repeated rows".into(),
             Op::Sample(stride) => format!("keep one row in {stride}"),
             Op::SortKeysWithin { .. } => "make sort keys near the page, and count the rows before".into(),

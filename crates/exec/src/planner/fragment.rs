@@ -150,7 +150,7 @@ impl Fragment {
         self.branches.iter().all(|branch| {
             let is_seen = |(_, source): &(ShardIndex, Source)| matches!(source, Source::Seen(_));
             !matches!(&branch.start, Start::Given(sources) if sources.iter().any(is_seen))
-                && !branch.ops.iter().any(|op| matches!(op, Op::Call(_) | Op::Graph(_)))
+                && !branch.ops.iter().any(|op| matches!(op, Op::Call(_) | Op::StrictCall(_) | Op::Graph(_)))
         })
     }
 

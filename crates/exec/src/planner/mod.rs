@@ -102,6 +102,8 @@ pub(crate) struct Planner<'a> {
     deep_stack_bytes: usize,
     deep_stack: Grant,
     silent_failures: service::SilentFailures,
+    /// See [`Attempt::needs_whole_answers`](crate::Attempt::needs_whole_answers).
+    needs_whole_answers: bool,
 }
 
 impl<'a> Planner<'a> {
@@ -113,6 +115,7 @@ impl<'a> Planner<'a> {
         program: &'a Program,
         constants: Vec<Id>,
         readable: AllowedGraphs,
+        needs_whole_answers: bool,
     ) -> Self {
         Self {
             caches,
@@ -135,6 +138,7 @@ impl<'a> Planner<'a> {
             so_far: None,
             nesting: 0,
             silent_failures: service::SilentFailures::default(),
+            needs_whole_answers,
         }
     }
 

@@ -259,10 +259,18 @@ async fn run_operation(
                 let modify = Modify { delete, insert, using, clause: pattern, base_iri };
                 Box::pin(staging::follow(node, request, index, modify, changes, seen)).await?;
             }
-            let templates = Templates::new(delete, insert, reads::calls_service(pattern));
+            let calls_service = reads::calls_service(pattern);
+            let templates = Templates::new(delete, insert, calls_service);
             let reads = reads::reads_of(pattern, using.as_deref());
             let view = View::open(node, request, using.as_deref(), &reads, changes).await?;
-            let view = if delete.is_empty() { view } else { view.deleting() }.with_base(base_iri.as_ref());
+            let view = view.with_base(base_iri.as_ref());
+            let view = if !delete.is_empty() {
+                view.deleting()
+            } else if calls_service && request.update.operations.iter().any(Operation::may_remove) {
+                view.replacing()
+            } else {
+                view
+            };
             let (room_bytes, spool) =
                 (room_bytes(node, request, index, changes, seen), changes.spooled.spool.take());
             let fill = Fill {

@@ -88,6 +88,11 @@ impl<'a> View<'a> {
         Self { statement: Statement::Deleting, ..self }
     }
 
+    /// For [a query whose rows may stand in for deleted ones](Statement::Replacing).
+    pub fn replacing(self) -> Self {
+        Self { statement: Statement::Replacing, ..self }
+    }
+
     /// Sets the base against which `IRI()` resolves.
     pub fn with_base(self, base_iri: Option<&'a Iri<String>>) -> Self {
         Self { base_iri, ..self }

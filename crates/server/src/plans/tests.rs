@@ -65,7 +65,10 @@ fn query(template: &str, first: &str, second: &str) -> String {
 fn printed(parsed: Result<Parsed>) -> String {
     let parts = parsed.and_then(|Parsed { statement, shape }| {
         let program = match statement {
-            Statement::Parsed(query) | Statement::Probe(query) | Statement::Deleting(query) => {
+            Statement::Parsed(query)
+            | Statement::Probe(query)
+            | Statement::Deleting(query)
+            | Statement::Replacing(query) => {
                 Arc::new(hexad_plan::lower(&query, hexad_plan::RowOrder::Any, Arc::default())?)
             }
             Statement::Lowered(program) => program,
