@@ -152,7 +152,7 @@ accept_a_stale_report() {
 
 # A log is of no use behind its first damaged entry, even to stores that have synced that.
 stop_at_a_damaged_entry() {
-    replace crates/node/src/recovery/salvage.rs 'if !reports.values().any(' 'if true || !reports.values().any('
+    replace crates/node/src/recovery/salvage.rs 'let is_any_damaged = reports' 'let is_any_damaged = false && reports'
 }
 
 # A load adds to the graph that it was to replace.
