@@ -88,6 +88,9 @@ pub struct ReplicaStatus {
     pub disk_bytes: u64,
     /// The last fault that it met and has not got over: a corrupt file, a full disk.
     pub problem: Option<String>,
+    /// Whether all other zones are being retired, and it has since read all its files and found them intact.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_checked: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -18,6 +18,7 @@ use hexad_store::PIECES_SINCE;
 
 pub use self::stalls::StalledRepair;
 use super::draft::{Draft, ZONES_WANTED};
+use crate::replicas::CHECKS_SINCE;
 use crate::replicas::room::{bytes_to_copy, bytes_to_rewrite};
 use crate::{NodeStatus, ReplicaState, ReplicaStatus};
 
@@ -234,6 +235,19 @@ impl Review<'_> {
         }
     }
 
+    /// Whether one zone alone is staying, and has yet to read through its replica of a shard that the others hold too.
+    /// Damage that it found after they had left could not be repaired.
+    fn awaits_checks(&self, draft: &Draft) -> bool {
+        let zones = draft.staying_zones();
+        let is_staying = |replica: &Replica| zones.contains(draft.zone_of(replica.node));
+        let is_awaited = |(&shard, replicas): (&ShardId, &Vec<Replica>)| {
+            let serving = replicas.iter().filter(|it| it.serving && is_staying(it));
+            let mut held = serving.filter_map(|it| self.status(it.node)).flat_map(|it| &it.replicas);
+            !replicas.iter().all(is_staying) && !held.any(|it| it.shard == shard && it.is_checked)
+        };
+        zones.len() == 1 && self.format >= CHECKS_SINCE && draft.shards.iter().any(is_awaited)
+    }
+
     /// Gives up the replicas of zones whose nodes are all draining, since nobody can take them over. They go all at
     /// once: a zone that lacks one shard counts for no write, and those that stay may not be whole yet.
     fn drop_leaving_zones(&self, draft: &mut Draft) {
@@ -241,6 +255,9 @@ impl Review<'_> {
         let is_staying = |node| zones.contains(draft.zone_of(node));
         // Until the last of them has left, a write needs one of them beside the only zone that stays.
         if zones.len() == 1 && draft.members.values().any(|it| it.voter && !is_staying(it.id)) {
+            return;
+        }
+        if self.awaits_checks(draft) {
             return;
         }
         let mut kept = BTreeMap::new();

@@ -18,7 +18,7 @@ use hexad_model::{Commit, Layout, NodeId, Placement, Shard, ShardId};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::folders::{self, Folder};
-use super::{Replica, Role, Shared};
+use super::{Replica, Role, Shared, last_zone};
 use crate::node::confirmed_layout;
 use crate::status::AskStatus;
 
@@ -79,6 +79,10 @@ fn assign(shared: &Arc<Shared>, layout: &Layout) {
     }
     for (shard, role) in wanted {
         shared.hold(shard, role, None);
+    }
+    let is_check_due = last_zone::is_check_due(layout, &shared.zone);
+    for held in shared.held.read().values() {
+        held.replica.set_check_due(is_check_due && held.replica.role() == Role::Assigned);
     }
 }
 

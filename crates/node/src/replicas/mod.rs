@@ -21,6 +21,7 @@ mod copy;
 pub(crate) mod folders;
 mod follow;
 mod indexing;
+mod last_zone;
 mod lend;
 mod life;
 mod merging;
@@ -53,6 +54,7 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, timeout};
 
 pub(crate) use self::follow::apply_tick;
+pub(crate) use self::last_zone::CHECKS_SINCE;
 pub(crate) use self::missed_load::FetchStaged;
 pub(crate) use self::recheck::are_unchanged;
 use self::replica::{Replica, Role};
@@ -107,6 +109,8 @@ struct Shared {
     /// One replica at a time has the memory to build word files.
     indexing: Semaphore,
     scrub_pace: pace::Pace,
+    /// See [`last_zone`].
+    check_pace: pace::Pace,
     /// See [`copy::give_way`].
     busy_copy_pace: pace::Pace,
     /// A copy holds a reference to its lender's entry.
@@ -156,6 +160,7 @@ impl Replicas {
             builds: Semaphore::new(BUILDS_MAX),
             indexing: Semaphore::new(1),
             scrub_pace: pace::Pace::new(settings.scrub_bytes_per_second),
+            check_pace: pace::Pace::new(settings.copy_bytes_per_second),
             busy_copy_pace: pace::Pace::new(copy::BUSY_BYTES_PER_SECOND),
             lenders_in_use: Mutex::default(),
             copy_syncs: Semaphore::new(1),

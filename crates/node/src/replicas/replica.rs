@@ -52,6 +52,8 @@ struct View {
     missing: Option<Commit>,
     /// Whether the entries that voters keep for their zones have not brought that commit either.
     is_missing_everywhere: bool,
+    /// Whether `store` has passed the [check](super::last_zone) that is due.
+    is_checked: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -68,6 +70,9 @@ pub(super) struct Replica {
     /// Also sent whenever the store has applied more.
     view: watch::Sender<View>,
     is_resting: AtomicBool,
+    is_check_due: AtomicBool,
+    /// Woken when a [check](super::last_zone) falls due, or is no longer.
+    pub check_changed: Notify,
     /// No commit after this one has changed the store.
     pub changed_at: AtomicU64,
     /// The last erasure that it has [refused](super::purging::may_erase).
@@ -113,6 +118,8 @@ impl Replica {
             role: watch::Sender::new(role),
             view: watch::Sender::default(),
             is_resting: AtomicBool::new(false),
+            is_check_due: AtomicBool::new(false),
+            check_changed: Notify::new(),
             changed_at: AtomicU64::new(0),
             refused_erasure: AtomicU64::new(0),
             erases_through: AtomicU64::new(0),
@@ -134,6 +141,22 @@ impl Replica {
 
     pub fn has_held_up_within(&self, time: Duration) -> bool {
         self.held_up_at.lock().is_some_and(|at| at.elapsed() < time)
+    }
+
+    pub fn is_check_due(&self) -> bool {
+        self.is_check_due.load(Relaxed)
+    }
+
+    /// A check counts only for the retirement that it was made for.
+    pub fn set_check_due(&self, is_due: bool) {
+        if self.is_check_due.swap(is_due, Relaxed) != is_due {
+            self.view.send_modify(|view| view.is_checked = false);
+            self.check_changed.notify_one();
+        }
+    }
+
+    pub fn note_checked(&self) {
+        self.view.send_modify(|view| view.is_checked = self.is_check_due());
     }
 
     pub fn role(&self) -> Role {
@@ -324,6 +347,7 @@ impl Replica {
     pub fn status(&self, standing: &Standing) -> ReplicaStatus {
         let store = self.store();
         let of_store = |read: fn(&ShardStore) -> u64| store.as_deref().map_or(0, read);
+        let is_checked = self.view.borrow().is_checked;
         ReplicaStatus {
             shard: self.shard,
             state: if matches!(self.role(), Role::Retired { .. }) {
@@ -337,6 +361,7 @@ impl Replica {
             is_marked: self.progress().is_none_or(|store| standing.sound.get(&self.shard) != Some(&store.id)),
             disk_bytes: of_store(ShardStore::disk_bytes),
             problem: self.problem(),
+            is_checked,
         }
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hexad_model::{Commit, Error, ShardId};
+use hexad_model::{Commit, Error, Result, ShardId};
 use hexad_store::{Scrub, ShardStore};
 use tokio::time::{Instant, sleep};
 
@@ -29,6 +29,7 @@ pub(super) async fn keep_up(shared: &Shared, replica: &Replica, store: &Arc<Shar
         never = keep_scrubbing(shared, replica, store) => never,
         never = super::purging::keep_sweeping(shared, replica, store) => never,
         never = super::indexing::keep_indexing(shared, replica, store) => never,
+        never = super::last_zone::keep_checking(shared, replica, store) => never,
     }
 }
 
@@ -119,25 +120,34 @@ async fn keep_moving_horizon(shared: &Shared, replica: &Replica, store: &ShardSt
 
 async fn keep_scrubbing(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>) -> Infallible {
     super::shortcuts::refilter(shared, store, store.refilter()).await;
-    let mut scrub = Scrub::default();
+    let spend = |bytes| async move {
+        shared.scrub_pace.spend(bytes).await;
+        shared.scheduler.wait_out_congestion().await;
+    };
+    loop {
+        if let Err(error) = scrub(shared, store, spend).await {
+            shared.quarantine(replica, &error);
+        }
+        sleep(shared.settings.flush_interval * SCRUB_REST_FLUSHES).await;
+    }
+}
+
+/// One pass over the store's files, which calls `spend` with the bytes of each step. An I/O error ends it only if it
+/// lasts, as with a bad sector.
+pub(super) async fn scrub<Pause: Future<Output = ()>>(
+    shared: &Shared,
+    store: &Arc<ShardStore>,
+    spend: impl Fn(u64) -> Pause,
+) -> Result<()> {
+    let mut place = Scrub::default();
     loop {
         let store = store.clone();
-        let place = std::mem::take(&mut scrub);
         let step = move |_: &_| {
             let mut place = place.clone();
             store.scrub_step(&mut place).map(|bytes| (bytes, place))
         };
-        match shared.env.retry_io(step).await {
-            Ok((Some(bytes), place)) => {
-                scrub = place;
-                shared.scrub_pace.spend(bytes).await;
-                shared.scheduler.wait_out_congestion().await;
-                continue;
-            }
-            Ok((None, _)) => {}
-            // An I/O error gets here only if it lasts, as with a bad sector.
-            Err(error) => shared.quarantine(replica, &error),
-        }
-        sleep(shared.settings.flush_interval * SCRUB_REST_FLUSHES).await;
+        let (Some(bytes), next) = shared.env.retry_io(step).await? else { return Ok(()) };
+        place = next;
+        spend(bytes).await;
     }
 }

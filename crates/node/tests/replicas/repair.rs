@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hexad_model::{Error, NodeId, TermRef};
 use hexad_node::testing::{TestCluster, TestConfig};
-use hexad_node::{Node, ReplicaState};
+use hexad_node::{Node, PlacementOrder, ReplicaState};
 use hexad_runtime::sim::{ReadFaults, World};
 use tokio::time::{Instant, sleep};
 
@@ -228,6 +228,49 @@ fn damage_that_a_lender_has_not_noticed_is_not_copied() {
         for run in shard_files(world, 4).iter().filter(|file| file.ends_with(".run")) {
             hexad_store::verify_file(&node.env().disk, run, usize::MAX).unwrap();
         }
+    });
+}
+
+#[test]
+fn damage_that_the_scrub_has_not_reached_is_repaired_before_the_other_zones_leave() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::new(3);
+        config.settings.scrub_bytes_per_second = 1;
+        let cluster = TestCluster::start_with(world, config).await;
+        let node = cluster.node(1);
+        let traffic = Traffic::start(&cluster);
+        traffic.writes(300).await;
+        traffic.check().await;
+        sleep(Duration::from_secs(60)).await;
+        let runs = || shard_files(world, 1).into_iter().filter(|file| file.ends_with(".run"));
+        let disk = &node.env().disk;
+        let largest = runs().max_by_key(|file| disk.open(file).unwrap().len().unwrap());
+        assert!(world.disk(1).corrupt(largest.unwrap()));
+
+        let shrink = PlacementOrder::DrainAll { nodes: vec![2, 3], allows_fewer_zones: true };
+        node.order(&shrink, Instant::now() + Duration::from_secs(60)).await.unwrap();
+        cluster.wait_until("it has shrunk", || cluster.layout().placement.members().len() == 1).await;
+        (2..=3).for_each(|id| world.crash(id));
+        sleep(Duration::from_secs(60)).await;
+        runs().for_each(|run| hexad_store::verify_file(disk, &run, usize::MAX).unwrap());
+        assert!(node.is_ready());
+    });
+}
+
+#[test]
+fn writes_go_on_while_the_zone_that_stays_alone_reads_its_files() {
+    for_each_seed(async |world| {
+        let mut config = TestConfig::new(3);
+        config.settings.copy_bytes_per_second = 1;
+        let cluster = TestCluster::start_with(world, config).await;
+        let traffic = Traffic::start(&cluster);
+        traffic.writes(100).await;
+        sleep(Duration::from_secs(5)).await;
+        let shrink = PlacementOrder::DrainAll { nodes: vec![2, 3], allows_fewer_zones: true };
+        cluster.node(1).order(&shrink, Instant::now() + Duration::from_secs(60)).await.unwrap();
+        sleep(Duration::from_secs(10)).await;
+        traffic.writes(50).await;
+        assert_eq!(cluster.layout().placement.voters().count(), 3);
     });
 }
 

@@ -252,7 +252,7 @@ fn what_keeps(placement: &Placement, node: NodeId) -> Option<String> {
         }
         (count, member) => format!(
             "holds {count} replicas. They move only to a node of zone {} that is ready and has room, or if that zone \
-             is leaving, go once the others have sound ones",
+             is leaving, go once the others have sound ones. A zone that stays alone first reads all its files",
             member.zone
         ),
     };

@@ -77,6 +77,7 @@ impl Model {
                 is_marked: false,
                 disk_bytes: buckets(&[shard]) as u64 * self.bytes_per_bucket,
                 problem: None,
+                is_checked: true,
             });
             let status = NodeStatus {
                 id,
@@ -445,4 +446,29 @@ proptest! {
         prop_assert!(model.placement.draining.is_empty() && model.placement.splitting.is_empty());
         prop_assert!(model.placement.shards().iter().all(|shard| shard.replicas.len() == 3));
     }
+}
+
+fn assert_zones_stay_for_unchecked_replicas(format: Format) {
+    let mut model = Model::new(&[1, 1, 1], None);
+    model.format = format;
+    model.placement.draining.extend([1, 2]);
+    let mut observations = model.observe();
+    assert!(model.review(&observations).is_some());
+    for observation in observations.values_mut() {
+        let Observation::Answered(status) = observation else { continue };
+        status.replicas.iter_mut().for_each(|replica| replica.is_checked = false);
+    }
+    assert!(model.review(&observations).is_none(), "the other zones begin to leave");
+}
+
+#[test]
+fn no_zone_begins_to_leave_until_the_last_has_checked_its_replicas() {
+    assert_zones_stay_for_unchecked_replicas(Format::NEWEST);
+}
+
+/// A known issue. No status of that format says whether a replica has been checked.
+#[test]
+#[should_panic(expected = "the other zones begin to leave")]
+fn no_zone_begins_to_leave_until_the_last_has_checked_its_replicas_in_format_15() {
+    assert_zones_stay_for_unchecked_replicas(Format::V15);
 }

@@ -32,6 +32,10 @@ impl Review<'_> {
             let zone = draft.zone_of(leaving);
             let zone_keeps_a_vote = staying.iter().any(|&voter| draft.zone_of(voter) == zone);
             let is_zone_leaving = !zones.contains(zone);
+            // Writes pause from when those zones lose their votes until they have left.
+            if is_zone_leaving && self.awaits_checks(draft) {
+                return None;
+            }
             // A zone counts for writes only while it has a vote, and those that stay may still be copying.
             let is_needed = is_zone_leaving && !zone_keeps_a_vote && self.is_voting(leaving);
             if is_needed

@@ -1,0 +1,19 @@
+# A retirement down to one zone kept only a damaged replica
+
+Status: fixed from format 16 on
+
+Found by: the independent test of the operator's tools.
+
+**How it showed.** Three nodes held 60,000 long literals, and three bytes of node 1's dictionary were changed. `hexad cluster retire --fewer-zones 2 3` said that those two folders could be deleted. Then the shard answered 503 for good, and a recovery could only roll back to before the load.
+
+**Cause.** The review gave up the leaving zones' replicas once the one that stayed reported no problem. Nothing had read its files: at its default pace the scrub takes nine hours for 64 GiB. A move does not have this gap, since a copy is checked as it is made.
+
+**Fix.** While all other zones are being retired, each replica of the last makes a new pass of the scrub at `copy_bytes_per_second`, and then says so in its status. Damage is repaired as ever, and the new copy is read again. Until every shard has such a replica, the other zones keep their replicas and votes. No message or timer changes outside such a retirement.
+
+**What was dropped.** The first draft held back only the replicas. But writes pause from when the other zones lose their votes until they have left, so they would have paused for the whole check.
+
+**Cost.** Such a retirement takes as long as one copy more, and a restart of a node begins its check again. A replica's status has the field `is_checked` meanwhile.
+
+**What remains.** In format 15 no status can say this, so nothing is checked. The check does not read the commit log's files, which have a scrub of their own. Two zones that stay are not checked, since each repairs the other.
+
+**Tests.** replicas: `damage_that_the_scrub_has_not_reached_is_repaired_before_the_other_zones_leave` and `writes_go_on_while_the_zone_that_stays_alone_reads_its_files`. node: `no_zone_begins_to_leave_until_the_last_has_checked_its_replicas`, whose form `…_in_format_15` is expected to fail. The finder's script showed the bug before, and holds now.
