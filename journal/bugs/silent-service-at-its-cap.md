@@ -22,3 +22,13 @@
 - **Tests.** federation: `a_quota_that_the_test_for_a_cap_has_used_up_costs_no_triple`, and `a_delete_goes_on_without_a_silent_endpoint_that_is_out_of_reach` for what must stay.
 - **Cost.** An update that deletes now gets a 400 also if the endpoint is really broken but takes connections, as behind a proxy, and even if the delete does not depend on it. That departs from the standard, on the safe side. A `HEAD` goes to each failed endpoint.
 - **Unchanged.** Queries, and updates that only insert, get the empty solution. So does a delete whose endpoint is down, and a firewall that enforces a quota by refusing connections looks just like that.
+
+## Which endpoints are out of reach
+
+- **Found by** the independent test of that fix. With a certificate that was not trusted, a joined delete still hit every row. And beside a host that answered no packet, a sound delete got a 400.
+- **Cause.** The HTTP client counts a failed handshake as a failure to connect. And it gave up on a silent host after 30 s, where the `HEAD` had 10.
+- **Fix.** Only the errors of a look-up and of TCP count. The `HEAD` has a client whose sockets give up after 10 s without a packet, and 30 s in all.
+- **Not chosen.** A bare TCP connection would go round `https_proxy`. The client's own limit on connecting covers the handshake too, so a busy endpoint would pass for a dead one.
+- **Tests.** federation: `an_endpoint_that_fails_in_the_handshake_of_tls_is_not_out_of_reach`, and `fixed/silent-service-on-a-dead-host.py`.
+- **Cost.** A firewall that enforces a quota by dropping packets now looks like a dead host, as one that refuses them did. A dead host with three addresses or more can still get the 400.
+- **Also found, and left.** The 400 goes by what an update asks to remove, so it also meets a `DROP SILENT` of a missing graph, a delete of an absent triple, or an upsert that changes nothing. Those can be sent apart.

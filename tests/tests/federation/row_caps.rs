@@ -246,6 +246,23 @@ fn a_quota_of_one_request_is_enough_to_read_or_to_insert() {
 }
 
 #[test]
+fn an_endpoint_that_fails_in_the_handshake_of_tls_is_not_out_of_reach() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (cluster, service) = node_beside(&format!("https://{}", listener.local_addr().unwrap()));
+    std::thread::spawn(move || listener.incoming().for_each(drop));
+    cluster.update(1, "INSERT DATA { <urn:s> <urn:q> 1 }").ok();
+    let pattern =
+        format!("?s <urn:q> ?o {} {{ ?s <urn:p> ?o }}", service.replace("SERVICE", "SERVICE SILENT"));
+    let reply = cluster.update(1, &format!("DELETE {{ ?s <urn:q> ?o }} WHERE {{ {pattern} }}"));
+    assert_eq!(
+        (reply.status, cluster.select(1, "SELECT * { ?s ?p ?o }").len()),
+        (400, 1),
+        "{}",
+        reply.text()
+    );
+}
+
+#[test]
 fn a_delete_goes_on_without_a_silent_endpoint_that_is_out_of_reach() {
     // Nothing can listen on port 0, and the other endpoint is not allowed.
     let (cluster, _) = node_beside("http://127.0.0.1:0");

@@ -11,6 +11,7 @@ mod parser_thread;
 mod service;
 
 use std::borrow::Cow;
+use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::LazyLock;
@@ -101,8 +102,11 @@ pub fn client(redirects: redirect::Policy, uses_tls: bool) -> ClientBuilder {
 
 /// Why a request failed. The error itself says only that it did.
 fn cause_of(error: &reqwest::Error) -> String {
-    let causes = std::iter::successors(Some(error as &dyn std::error::Error), |cause| cause.source());
-    causes.last().unwrap_or(error).to_string()
+    causes(error).last().unwrap_or(error).to_string()
+}
+
+fn causes(error: &reqwest::Error) -> impl Iterator<Item = &(dyn std::error::Error + 'static)> {
+    std::iter::successors(Some(error as &(dyn std::error::Error + 'static)), |cause| cause.source())
 }
 
 /// The status of a response that is of no use, with where it redirects to, or the reason that it gives.
@@ -130,7 +134,8 @@ impl Resolve for SharedLookUps {
         // It holds only the hosts that an operator has allowed.
         static NAMES: LazyLock<Names> = LazyLock::new(Names::default);
         Box::pin(async move {
-            let hosts = NAMES.resolve_afresh(name.as_str()).await?.into_iter();
+            let unknown = |error| io::Error::new(io::ErrorKind::HostUnreachable, error);
+            let hosts = NAMES.resolve_afresh(name.as_str()).await.map_err(unknown)?.into_iter();
             Ok(Box::new(hosts.map(|host| SocketAddr::new(host, 0))) as Addrs)
         })
     }

@@ -3,6 +3,7 @@
 //! An answer is parsed as it arrives and handed on in pieces, so it may be far larger than memory.
 
 use std::fmt::Display;
+use std::io;
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use reqwest::{Client, ClientBuilder, Response, Url, redirect};
 use sparesults::QueryResultsFormat;
 
 use super::parser_thread::{self, Step, THREAD_BYTES};
-use super::{Places, cause_of, refusal_of};
+use super::{Places, cause_of, causes, refusal_of};
 use crate::documents::declared_charset;
 use crate::parameters::header_text;
 
@@ -31,8 +32,11 @@ const MAX_ROWS: HeaderName = HeaderName::from_static("x-sparql-maxrows");
 /// How often, and for how long each time, a request waits for an endpoint's limit on the rate of requests.
 const RATE_WAITS_MAX: usize = 2;
 const RATE_WAIT_SECONDS_MAX: u64 = 5;
+/// An address that answers no packet for this long is down.
+#[cfg(target_os = "linux")]
+const PACKET_WAIT: Duration = Duration::from_secs(10);
 /// An endpoint that is silent for this long may only be busy.
-const REACH_WAIT: Duration = Duration::from_secs(10);
+const REACH_WAIT: Duration = Duration::from_secs(30);
 
 pub struct Endpoints {
     env: Env,
@@ -41,6 +45,8 @@ pub struct Endpoints {
     pooling_client: OnceLock<reqwest::Result<Client>>,
     /// Opens a connection for each request.
     reconnecting_client: OnceLock<reqwest::Result<Client>>,
+    /// Likewise, and soon gives up on a dead host.
+    impatient_client: OnceLock<reqwest::Result<Client>>,
 }
 
 impl Endpoints {
@@ -50,6 +56,7 @@ impl Endpoints {
             allowed,
             pooling_client: OnceLock::new(),
             reconnecting_client: OnceLock::new(),
+            impatient_client: OnceLock::new(),
         }
     }
 
@@ -170,14 +177,27 @@ impl Federation for Endpoints {
 
     fn is_out_of_reach<'a>(&'a self, endpoint: &'a str) -> BoxFuture<'a, bool> {
         Box::pin(async move {
-            let (Some(url), Ok(client)) = (self.allowed.admit_endpoint(endpoint), self.reconnecting_client())
-            else {
-                return true;
+            let Some(url) = self.allowed.admit_endpoint(endpoint) else { return true };
+            let build = || {
+                let builder = self.builder().pool_max_idle_per_host(0);
+                #[cfg(target_os = "linux")]
+                let builder = builder.tcp_user_timeout(PACKET_WAIT);
+                builder.build()
             };
+            let Ok(client) = self.impatient_client.get_or_init(build) else { return false };
             let outcome = tokio::time::timeout(REACH_WAIT, client.head(url).send()).await;
-            matches!(outcome, Ok(Err(error)) if error.is_connect() || error.is_builder())
+            matches!(outcome, Ok(Err(error)) if got_no_connection(&error) || error.is_builder())
         })
     }
+}
+
+/// Unlike `is_connect`, it is false if the handshake of TLS has failed.
+fn got_no_connection(error: &reqwest::Error) -> bool {
+    use io::ErrorKind::{ConnectionRefused, HostUnreachable, NetworkUnreachable, TimedOut};
+    let mut kinds = causes(error).filter_map(|cause| cause.downcast_ref().map(io::Error::kind));
+    error.is_connect()
+        && kinds
+            .any(|kind| matches!(kind, ConnectionRefused | HostUnreachable | NetworkUnreachable | TimedOut))
 }
 
 /// Whether an endpoint says that a graph which it has constructed may lack triples. Its limit counts solutions, which a
