@@ -20,7 +20,7 @@ def case(cluster):
             for _ in range(3):
                 insist(cluster, "INSERT DATA { :s :is :kept }")
             leaders = []
-            assert wait_until(lambda: leaders.extend(it["id"] for it in cluster.status() if it["leader"]) or leaders, 60)
+            assert wait_until(lambda leaders=leaders: leaders.extend(it["id"] for it in cluster.status() if it["leader"]) or leaders, 60)
             leader = leaders[0]
             others = [node for node in (1, 2, 3) if node != leader]
             cluster.pause(*others)

@@ -33,7 +33,7 @@ mod writer;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicU64;
 
 use hexad_model::{Commit, Error, NodeId, Result};
 use hexad_runtime::Disk;
@@ -120,8 +120,8 @@ pub(crate) struct Store {
     pub acknowledged_at_start: Commit,
     /// A segment that holds this commit or an earlier one is closed, however small, so that it can be removed.
     pub purged_through: AtomicU64,
-    /// Whether there may be [`replaced`] segments.
-    pub has_replaced: AtomicBool,
+    /// The commit that the zone's base must reach before the [`replaced`] segments go, or 0 if there are none.
+    pub replaced_by: AtomicU64,
     tail: Mutex<Tail>,
     segments: Mutex<VecDeque<Segment>>,
     /// Only the [`Writer`] uses it.

@@ -266,7 +266,7 @@ fn finish(disk: &Disk, scan: Scan, has_shared_files: bool) -> Result<Opened> {
         is_end_unknown: synced_at_start > synced,
         acknowledged_at_start,
         purged_through: 0.into(),
-        has_replaced: names.iter().any(|name| replaced::segment_named(name).is_some()).into(),
+        replaced_by: replaced::latest_snapshot(&names).into(),
         tail: Mutex::new(tail),
         segments: Mutex::new(segments),
         note: Mutex::new(note),

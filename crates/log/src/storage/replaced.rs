@@ -3,23 +3,29 @@
 //! They may hold writes that the voter's zone has acknowledged, and that its stores have not synced. So they stay until the
 //! zone's base has reached the Raft snapshot, unless the disk is short of room. Only a recovery reads them.
 
-use hexad_model::{Format, Result};
+use hexad_model::{Commit, Format, Result};
 use hexad_runtime::Disk;
 
 use super::FOLDER;
 use super::segment::Segment;
 
 pub(super) const SINCE: Format = Format::V16;
-const SUFFIX: &str = ".replaced";
+/// Followed by the Raft snapshot's index, since a crash can leave the segments renamed and the snapshot unwritten.
+const MARK: &str = ".replaced-by-";
 
 /// The segment that a file was, if it is one of these.
 pub(super) fn segment_named(name: &str) -> Option<Segment> {
-    Segment::named(name.strip_suffix(SUFFIX)?)
+    Segment::named(name.split_once(MARK)?.0)
+}
+
+/// The latest Raft snapshot that has replaced one of these files, or 0.
+pub(super) fn latest_snapshot(names: &[String]) -> Commit {
+    names.iter().filter_map(|name| name.split_once(MARK)?.1.parse().ok()).max().unwrap_or(0)
 }
 
 /// Takes a segment out of the log. The caller syncs the folder. This blocks.
-pub(super) fn keep(disk: &Disk, segment: &Segment) -> Result<()> {
-    disk.rename(segment.path(), segment.path() + SUFFIX)
+pub(super) fn keep(disk: &Disk, segment: &Segment, snapshot: Commit) -> Result<()> {
+    disk.rename(segment.path(), format!("{}{MARK}{snapshot}", segment.path()))
 }
 
 /// This blocks.

@@ -3,9 +3,8 @@
 //! Reads need a leader, and an election needs to write. So the last segment has its room in advance, as does the
 //! [note](super::synced), where no other program can take it. The leader proposes no write that this [`Room`] does not hold.
 
-use Ordering::Relaxed;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::Ordering::Relaxed;
 
 use hexad_model::{Commit, Error, Result};
 use hexad_runtime::File;
@@ -161,7 +160,7 @@ impl Writer {
         }
         if job.removes_replaced {
             replaced::remove_all(&store.disk)?;
-            store.has_replaced.store(false, Ordering::Relaxed);
+            store.replaced_by.store(0, Relaxed);
         }
         // Before the note is written, or a crash could leave both torn, which counts as damage.
         if let Some(last) = self.last_segment().filter(|_| self.is_torn) {
@@ -178,7 +177,7 @@ impl Writer {
             let is_kept = job.keeps_replaced
                 && store.disk.format().get() >= replaced::SINCE
                 && store.disk.free_bytes()? >= self.free_bytes_min + 2 * RESERVE_BYTES;
-            self.remove_from(0, is_kept)?;
+            self.remove_from(0, is_kept.then_some(snapshot.position.index))?;
             store.write_snapshot(snapshot)?;
             // A scan takes entries after an unnoted Raft snapshot for a sign that the note was cut.
             if !job.entries.is_empty() {
@@ -189,7 +188,7 @@ impl Writer {
             store.key_files.write_unless_full()?;
             let term_at = |index| job.entries.iter().rfind(|it| it.index <= index).map(|it| it.term);
             overruled::keep_end_of(&store, first.index, term_at)?;
-            self.remove_from(first.index, false).map_err(|error| store.note_damage(error))?;
+            self.remove_from(first.index, None).map_err(|error| store.note_damage(error))?;
             self.append(job)?;
         }
         let last = job.entries.last().map(|entry| Position { term: entry.term, index: entry.index });
@@ -257,8 +256,8 @@ impl Writer {
         self.store.segments.lock().back().cloned()
     }
 
-    /// Newest first, so that a crash leaves no gap. If `is_kept`, whole segments stay as [`replaced`] ones.
-    fn remove_from(&mut self, index: Commit, is_kept: bool) -> Result<()> {
+    /// Newest first, so that a crash leaves no gap. With `replaced_by`, whole segments stay as [`replaced`] ones.
+    fn remove_from(&mut self, index: Commit, replaced_by: Option<Commit>) -> Result<()> {
         let disk = &self.store.disk;
         let is_cut = |last: &Segment| last.last >= index || last.first > index;
         if self.last_segment().is_some_and(|last| is_cut(&last)) {
@@ -277,9 +276,9 @@ impl Writer {
         while let Some(last) = self.last_segment().filter(is_cut) {
             (self.file, self.allocated_bytes) = (None, 0);
             if last.first >= index {
-                if is_kept {
-                    self.store.has_replaced.store(true, Ordering::Relaxed);
-                    replaced::keep(disk, &last)?;
+                if let Some(snapshot) = replaced_by {
+                    self.store.replaced_by.fetch_max(snapshot, Relaxed);
+                    replaced::keep(disk, &last, snapshot)?;
                 } else {
                     disk.remove(last.path())?;
                 }

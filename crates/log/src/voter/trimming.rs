@@ -133,9 +133,10 @@ impl Voter {
         let kept_bytes_max = if self.short_of_room_since.is_some() { 0 } else { config.full_bytes / 2 };
         let is_crowded = self.store.trim_point(trimmable, kept_bytes_max).is_some_and(|due| due > base);
         reporter.is_log_crowded.store(is_crowded, Ordering::Relaxed);
-        if self.store.has_replaced.load(Ordering::Relaxed)
-            && (base >= self.store.snapshot_index() || self.short_of_room_since.is_some())
-        {
+        let replaced_by = self.store.replaced_by.load(Ordering::Relaxed);
+        // The writer may not have got to the newest Raft snapshot yet.
+        let is_passed = base >= replaced_by.max(self.store.snapshot_index());
+        if replaced_by > 0 && (is_passed || self.short_of_room_since.is_some()) {
             self.syncs.push(Job { removes_replaced: true, ..Job::default() });
         }
         let through = self.store.trim_point(trimmable.min(base), 0);
