@@ -24,10 +24,24 @@
 - **Tests.** `missing_sources.txt` has the cases of all the independent tests so far, but for those below and some whose intent is unclear, such as a lone trim by an empty graph.
 - **Cost.** One short query for each `?s ?p ?o` that a template repeats and that has `VALUES`, a condition or a filter beside it. An optional inbox with a computed name or a condition now gets the 400 that a plain one got. So does a cleared graph that rightly stays empty, if it is derived from all named graphs beside a failed `LOAD`.
 
+## What was taken back
+
+The independent test of that fix (5bab409d) found these regressions. The table and the cost above describe that commit, which keeps the code.
+
+| how it showed | cause | mend |
+| --- | --- | --- |
+| A sound update with 30 sources beside a count took over 3 s instead of 0.3 s, and timed out. | The rest of the clause was run once for each source. | The guard reads no triple for it: only its constants are evaluated. So a copy under a stored condition is not followed, as before that fix. |
+| A copy of a missing graph beside a count or an `OPTIONAL` emptied a graph again, in 96 of 2,500 generated spellings. | Those parts were run within the missing graph, or taken for the source of its name. | They are left out. If they could rule a solution out, a clear forgets no missing source. |
+| So did the first of 1,001 sources. | `DISTINCT` with a limit chose any 256. | The first 256 rows of `VALUES` are taken. |
+| A failed `LOAD`, a rebuild in place and a stamp emptied a graph. | Any triple that was left excused the rewrite. | The rule of order is gone, so a rewrite after an empty inbox gets its 400 again. |
+| Needless 400s beside an optional `LOAD`. | One without `INTO` made all new graphs incomplete, and an insert into `GRAPH ?g` all cleared ones. `!BOUND` negated every `OPTIONAL`. | The first two rules are gone. `!BOUND` counts only for the patterns of its variable. |
+
+Twelve rows of `missing_sources.txt` went back to the expected failures, each with the outcome that it had before that fix. Eight rows are new.
+
 ## Open
 
 | expected failure | what | why |
 | --- | --- | --- |
-| `X21-sources-that-are-not-followed.py` | a stored name, a `LIMIT`, a selective delete first, more than 256 sources | A catalogue may list empty graphs, and a queue may rightly run empty: the text and the state are those of sound updates. The bound keeps the guard's queries few. |
-| `X21-staging-through-variables.py` | half a release that is read through a variable, and a list of deletions | The graph does not end empty, or is not cleared. Refusing every loss there would refuse optional labels. |
+| `X21-sources-that-are-not-followed.py` | a stored name or condition, a `LOAD` without `INTO`, a `LIMIT`, a selective delete first, more than 256 sources | A catalogue may list empty graphs, and a queue may rightly run empty: the text and the state are those of sound updates. The bound keeps the guard's queries few. |
+| `X21-staging-through-variables.py` | a variable for the destination, half a release that is read through a variable, and a list of deletions | The graph does not end empty, or is not cleared. Refusing every loss there would refuse optional labels. |
 | `X21-empty-sources-taken-for-missing.py`, `rewrite-after-an-empty-inbox.py` | needless 400s | Each has a twin among the accidents, and the loss is worse. |

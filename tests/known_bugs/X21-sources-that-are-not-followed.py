@@ -6,6 +6,10 @@ from harness import expect, main
 FILL = "INSERT { GRAPH :g { ?s ?p ?o } } "
 REFILL = "CLEAR GRAPH :g; " + FILL
 SPELLINGS = {
+    "a condition": REFILL + "WHERE { GRAPH :a { :s :p 0 } GRAPH :typo { ?s ?p ?o } }",
+    "an EXISTS": REFILL + "WHERE { GRAPH :typo { ?s ?p ?o } FILTER EXISTS { GRAPH :a { :s :p 0 } } }",
+    "a LOAD without INTO": "ADD :a TO :stage; LOAD SILENT :typo; MOVE :stage TO :g",
+    "such a LOAD first": "LOAD SILENT :typo; ADD :a TO :stage; MOVE :stage TO :g",
     "a stored name": REFILL + "WHERE { GRAPH :a { :s :p ?v } BIND(IRI(CONCAT(STR(:v), STR(?v))) AS ?x) GRAPH ?x { ?s ?p ?o } }",
     "a LIMIT": REFILL + "WHERE { SELECT * { GRAPH :typo { ?s ?p ?o } } LIMIT 1000000 }",
     "257 sources": REFILL + "WHERE { " + "{ GRAPH :a { ?s ?p ?o } } UNION " * 256 + "{ GRAPH :typo { ?s ?p ?o } } }",

@@ -1,9 +1,13 @@
 #!/usr/bin/env python3
-"""A failed LOAD must be followed through a variable for a graph that is half filled, and through a list of deletions."""
+"""A failed LOAD must be followed through a variable for a graph, and through a list of deletions."""
 from cases import answer, must, start_small
 from harness import expect, main
 
 UPDATES = [
+    """LOAD SILENT :missing INTO GRAPH :b ; CLEAR GRAPH :g ; INSERT { GRAPH ?x { ?s :p ?o } } WHERE { VALUES ?x
+    { :g } GRAPH :b { ?s :p ?o } }""",
+    """LOAD SILENT :missing INTO GRAPH :b ; CLEAR GRAPH :g ; INSERT { GRAPH ?y { ?s :p ?o } } WHERE { VALUES
+    (?x ?y) { (:b :g) } GRAPH ?x { ?s :p ?o } }""",
     """ADD :a TO :b ; LOAD SILENT :missing INTO GRAPH :b ; CLEAR GRAPH :g ; INSERT { GRAPH :g { ?s :p ?o } }
     WHERE { VALUES ?x { :b } GRAPH ?x { ?s :p ?o } }""",
     """LOAD SILENT :missing INTO GRAPH :b ; WITH :c INSERT { ?s a :Gone } WHERE { GRAPH :g { ?s ?p ?o } MINUS {

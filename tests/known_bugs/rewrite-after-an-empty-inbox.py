@@ -4,6 +4,18 @@ from cases import must, start_small
 from harness import expect, main
 
 UPDATES = [
+    """ADD SILENT :inbox TO :g ; WITH :g DELETE { ?s ?p ?o } INSERT { ?n ?p ?o } WHERE { ?s ?p ?o OPTIONAL {
+    GRAPH :a { ?s ?m 0 } } BIND(COALESCE(?m, ?s) AS ?n) }""",
+    """ADD SILENT :inbox TO :g ; WITH :g DELETE { ?s ?p ?o } INSERT { ?s ?p ?n } WHERE { ?s ?p ?o BIND(?o + 10
+    AS ?n) }""",
+    """LOAD SILENT :missing INTO GRAPH :g ; WITH :g DELETE { ?s ?p ?o } INSERT { ?s ?p ?n } WHERE { ?s ?p ?o
+    BIND(?o + 10 AS ?n) }""",
+    """ADD :a TO :b ; LOAD SILENT :missing INTO GRAPH :b ; ADD :b TO :g ; WITH :g DELETE { ?s ?p ?o } INSERT {
+    ?s ?p ?n } WHERE { ?s ?p ?o BIND(?o + 10 AS ?n) }""",
+    """ADD SILENT :inbox TO :a ; WITH :a DELETE { ?s ?p ?o } INSERT { ?s ?p ?n } WHERE { ?s ?p ?o BIND(?o + 10
+    AS ?n) } ; COPY :a TO :g""",
+    """LOAD SILENT :missing INTO GRAPH :g ; DELETE { GRAPH ?x { ?s ?p ?o } } INSERT { GRAPH ?x { :t ?p ?o } }
+    WHERE { GRAPH ?x { ?s ?p ?o } }""",
     """WITH :g DELETE { ?s ?p ?o } INSERT { ?s ?p ?n } WHERE { ?s ?p ?o BIND(?o + 10 AS ?n) } ; INSERT { GRAPH
     :g { ?s ?p ?o } } USING :inbox WHERE { ?s ?p ?o }""",
     """LOAD SILENT :missing INTO GRAPH :g ; DELETE { GRAPH ?x { ?s ?p ?o } } INSERT { GRAPH ?x { :t ?p ?o } }

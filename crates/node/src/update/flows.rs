@@ -3,11 +3,11 @@
 use hexad_sparql::operands;
 use rustc_hash::{FxHashMap, FxHashSet};
 use spargebra::algebra::{Expression, GraphPattern, GraphTarget, QueryDataset};
-use spargebra::term::{GraphNamePattern, NamedNodePattern, QuadPattern, TermPattern, Variable};
+use spargebra::term::{NamedNodePattern, QuadPattern, TermPattern, Variable};
 
 use super::transfer::target_of;
 use super::whole_graphs::graphs_of;
-use super::wholes::{FOLLOWED_MAX, Scope, variable_of};
+use super::wholes::{FOLLOWED_MAX, Scope};
 
 /// A part of a clause whose variables depend on each other.
 struct Link<'a> {
@@ -55,29 +55,14 @@ pub(super) struct Consulted {
     pub graphs: FxHashSet<GraphTarget>,
     /// Those whose triples rule solutions out.
     pub excluding: FxHashSet<GraphTarget>,
-    /// Whether the template inserts into graphs that a variable names, other than those that it reads.
-    pub fills_any: bool,
 }
 
-pub(super) fn consulted_by(
-    insert: &[QuadPattern],
-    clause: &GraphPattern,
-    using: Option<&QueryDataset>,
-) -> Consulted {
+pub(super) fn consulted_by(clause: &GraphPattern, using: Option<&QueryDataset>) -> Consulted {
     let links = links_of(clause, None, &[]);
-    let read = FxHashSet::from_iter(links.iter().filter_map(|link| variable_of(link.scope?)));
     Consulted {
         graphs: targets_in(&links, using, |_| true),
         excluding: targets_in(&links, using, |role| role == Role::Excluding),
-        fills_any: insert
-            .iter()
-            .any(|quad| matches!(&quad.graph_name, GraphNamePattern::Variable(it) if !read.contains(it))),
     }
-}
-
-/// Whether the values of `variable` depend on triples that `pattern` needs.
-pub(super) fn is_stored(variable: &Variable, pattern: &GraphPattern) -> bool {
-    !reached(&links_of(pattern, None, &[]), vec![variable]).is_empty()
 }
 
 fn targets_in(
@@ -147,8 +132,10 @@ fn links_of<'a>(pattern: &'a GraphPattern, scope: Scope<'a>, wanted: &[&Variable
         GraphPattern::Filter { inner, expr } => {
             let mut links = within(inner);
             // An `OPTIONAL` whose variable must be unbound is a `MINUS`.
-            if parts_of(expr).any(asks_for_unbound) {
-                let optional = links.iter_mut().filter(|link| link.role == Role::Optional);
+            for unbound in parts_of(expr).filter_map(asked_to_be_unbound) {
+                let optional = links
+                    .iter_mut()
+                    .filter(|it| it.role == Role::Optional && it.variables.contains(&unbound));
                 optional.for_each(|link| link.role = Role::Excluding);
             }
             links.extend(tests_in(expr, scope));
@@ -193,8 +180,9 @@ fn tests_in<'a>(expression: &'a Expression, scope: Scope<'a>) -> Vec<Link<'a>> {
     links
 }
 
-fn asks_for_unbound(expression: &Expression) -> bool {
-    matches!(expression, Expression::Not(inner) if matches!(**inner, Expression::Bound(_)))
+fn asked_to_be_unbound(expression: &Expression) -> Option<&Variable> {
+    let Expression::Not(inner) = expression else { return None };
+    if let Expression::Bound(variable) = &**inner { Some(variable) } else { None }
 }
 
 pub(super) fn in_scope(pattern: &GraphPattern) -> Vec<&Variable> {

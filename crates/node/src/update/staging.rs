@@ -40,11 +40,6 @@ pub(super) struct Trail {
     emptied: FxHashSet<GraphName>,
     /// Those that were checked for that, and that no `DELETE` has named since.
     checked: FxHashSet<GraphName>,
-    /// Those whose only removal took all triples, after all their fills. It would have taken a source's triples too, so
-    /// it has not made room for them.
-    swept: FxHashSet<GraphTarget>,
-    /// Those that a sweep was to fill again.
-    rewritten: FxHashSet<GraphTarget>,
     /// The destinations of the failed `LOAD`s that followed a clear of all graphs, or all named ones.
     failed_after_clear: FxHashMap<GraphName, NamedNode>,
 }
@@ -118,7 +113,6 @@ impl Trail {
             Some(graph) => _ = self.checked.remove(&graph),
             None => self.checked.retain(|graph| !covers(&target, graph)),
         }
-        self.swept.retain(|it| !overlap(it, &target));
         self.reduced.insert(target);
     }
 
@@ -137,10 +131,6 @@ impl Trail {
 
     fn note(&mut self, step: Step) {
         self.cleared.extend(step.cleared.iter().cloned());
-        self.swept.retain(|it| {
-            step.cleared.iter().all(|target| !overlap(it, target))
-                && step.fills.iter().all(|(_, to)| !covers(it, to))
-        });
         for target in &step.cleared {
             for graphs in [&mut self.expected, &mut self.supplied] {
                 match target {
@@ -158,16 +148,6 @@ impl Trail {
         if self.has_missing_source() || step.fills.iter().any(|(source, ..)| is_missing(source)) {
             self.steps.push(step);
         }
-    }
-
-    /// Whether a step has drawn on one of these `graphs`, for another.
-    fn has_drawn_on(&self, graphs: &FxHashSet<GraphTarget>, own: &GraphTarget) -> bool {
-        self.steps.iter().flat_map(|step| &step.fills).any(|(source, _)| match source {
-            Source::FailedLoad(_) => false,
-            Source::Copy(from, _) | Source::Additions(from, _) | Source::Selection(from) => {
-                any_covers(graphs, from) && name_of(own).as_ref() != Some(from)
-            }
-        })
     }
 
     fn content_without_triples(&self, graph: &GraphName) -> Content {
@@ -231,20 +211,7 @@ pub(super) async fn follow(
             seen.trail.checked.insert(to.clone());
         }
     }
-    let consulted = flows::consulted_by(insert, clause, using);
-    let swept = Vec::from_iter(
-        cleared
-            .iter()
-            .filter(|&target| {
-                let trail = &seen.trail;
-                !trail.reduced.iter().chain(&trail.cleared).any(|it| overlap(it, target))
-                    && !trail.has_drawn_on(&consulted.graphs, target)
-                    && fills.iter().all(|(source, to)| {
-                        !covers(target, to) || matches!(source, Source::Selection(from) if from == to)
-                    })
-            })
-            .cloned(),
-    );
+    let consulted = flows::consulted_by(clause, using);
     let reduced = FxHashSet::from_iter(delete.iter().map(|quad| target_of(&quad.graph_name)));
     seen.trail.cleared.extend(cleared.iter().cloned());
     reduced.iter().for_each(|target| seen.trail.note_reduced(target.clone()));
@@ -255,11 +222,8 @@ pub(super) async fn follow(
         |it: &GraphTarget| name_of(it).map_or(targets.is_empty(), |graph| !any_covers(&targets, &graph));
     let cleared = clears.into_iter().filter(|(it, is_certain)| *is_certain && is_final(it));
     let cleared = cleared.map(|(target, _)| target).collect();
-    let filled = targets.iter().filter(|it| consulted.fills_any || name_of(it).is_some()).cloned().collect();
-    let (spared, consulted) = ((consulted.excluding, reduced), (consulted.graphs, filled));
+    let (spared, consulted) = ((consulted.excluding, reduced), (consulted.graphs, targets.clone()));
     seen.trail.note(Step { cleared, fills, consulted, spared });
-    seen.trail.rewritten.extend(swept.iter().filter(|it| targets.contains(it)).cloned());
-    seen.trail.swept.extend(swept);
     seen.trail.supplied.extend(flows::supplied_by(insert, clause, using));
     seen.trail.expected.extend(targets.difference(&needed).cloned());
     Ok(())
@@ -296,8 +260,6 @@ async fn lacks_after<'a>(
     seen: &mut Seen,
 ) -> Result<Lacks<'a>> {
     let Lacks { incomplete: mut lacks, mut doubtful, mut unspared } = Lacks::<'a>::default();
-    // A `LOAD` without `INTO` may have been meant for any new graph that has not been cleared since.
-    let mut unplaced: Option<(&NamedNode, FxHashSet<GraphTarget>)> = None;
     for Step { cleared, fills, consulted, spared } in steps {
         let failed = || {
             lacks.iter().filter_map(|(&graph, (missing, _))| match *missing {
@@ -318,9 +280,6 @@ async fn lacks_after<'a>(
             let (from, content, is_copy) = match source {
                 Source::FailedLoad(document) => {
                     arriving.push((to, Missing::Document(document), Replaces::IfCleared));
-                    if *to == GraphName::DefaultGraph {
-                        unplaced = Some((document, FxHashSet::default()));
-                    }
                     continue;
                 }
                 Source::Additions(from, _)
@@ -338,16 +297,7 @@ async fn lacks_after<'a>(
                     is_staging(node, request, from, changes, seen).await?.then_some(missing)
                 }
             };
-            let own = match &unplaced {
-                _ if content == Content::Missing => Some(Missing::Graph(from)),
-                Some((document, since))
-                    if is_copy && content == Content::Triples && !any_covers(since, from) =>
-                {
-                    let is_new = !may_have_had_triples(node, request, from, changes, seen).await?;
-                    is_new.then_some(Missing::Document(document))
-                }
-                _ => None,
-            };
+            let own = (content == Content::Missing).then_some(Missing::Graph(from));
             let Some(missing) = inherited.or(own) else { continue };
             let replaces = match content {
                 _ if seen.trail.trimmed.contains(&(from.clone(), to.clone().into())) => Replaces::Yes,
@@ -364,9 +314,6 @@ async fn lacks_after<'a>(
             lacks.retain(|graph, _| !covers(target, graph));
             doubtful.retain(|graph, _| !covers(target, graph));
             unspared.retain(|graph, _| !covers(target, graph));
-            if let Some((_, since)) = &mut unplaced {
-                since.insert(target.clone());
-            }
         }
         if let Some(document) = unread {
             let mut graphs = Vec::from_iter(spared.1.iter().filter_map(name_of));
@@ -377,10 +324,7 @@ async fn lacks_after<'a>(
             unspared.extend(graphs.into_iter().map(|graph| (graph, document)));
         }
         if let Some(document) = doubt {
-            let fills_any = consulted.1.contains(&GraphTarget::NamedGraphs);
-            let any = seen.trail.cleared.iter().filter(|it| fills_any && !cleared.contains(it));
-            let graphs = consulted.1.iter().chain(any.take(FOLLOWED_MAX)).filter_map(name_of);
-            doubtful.extend(graphs.map(|graph| (graph, document)));
+            doubtful.extend(consulted.1.iter().filter_map(name_of).map(|graph| (graph, document)));
         }
         for (to, missing, replaces) in arriving {
             let known = lacks.entry(to).or_insert((missing, replaces));
@@ -419,12 +363,7 @@ pub(super) async fn refuse_loss(
     let Lacks { incomplete, doubtful, unspared } = lacks_after(&steps, node, request, changes, seen).await?;
     let mut failed = Vec::from_iter(std::mem::take(&mut seen.trail.failed_after_clear));
     for (graph, (missing, replaces)) in incomplete {
-        let is_swept = any_covers(&seen.trail.swept, graph)
-            && (!any_covers(&seen.trail.rewritten, graph)
-                || may_have_triples(node, request, graph, changes, seen).await?);
         let is_replaced = match replaces {
-            Replaces::IfCleared if is_swept => false,
-            Replaces::IfEmptied if is_swept && any_covers(&seen.trail.rewritten, graph) => false,
             _ if is_cleared(request, graph, changes, seen) => true,
             Replaces::IfCleared => false,
             Replaces::IfEmptied if seen.trail.emptied.contains(graph) => true,
@@ -546,8 +485,7 @@ async fn is_staging(
     changes: &mut Changes,
     seen: &mut Seen,
 ) -> Result<bool> {
-    let is_rewritten = any_covers(&seen.trail.swept, graph) && any_covers(&seen.trail.rewritten, graph);
-    Ok(is_cleared(request, graph, changes, seen) && !is_rewritten
+    Ok(is_cleared(request, graph, changes, seen)
         || !may_have_had_triples(node, request, graph, changes, seen).await?)
 }
 
@@ -575,14 +513,6 @@ fn name_of(target: &GraphTarget) -> Option<GraphName> {
 fn any_covers(targets: &FxHashSet<GraphTarget>, graph: &GraphName) -> bool {
     let candidates = [GraphTarget::AllGraphs, GraphTarget::NamedGraphs, graph.clone().into()];
     candidates.iter().any(|target| covers(target, graph) && targets.contains(target))
-}
-
-fn overlap(a: &GraphTarget, b: &GraphTarget) -> bool {
-    match (name_of(a), name_of(b)) {
-        (Some(graph), _) => covers(b, &graph),
-        (_, Some(graph)) => covers(a, &graph),
-        (None, None) => true,
-    }
 }
 
 fn covers(target: &GraphTarget, graph: &GraphName) -> bool {

@@ -13,10 +13,10 @@ use spargebra::term::{
     QuadPattern, Variable,
 };
 
+use super::UpdateRequest;
 use super::attempt::{Seen, read_in};
 use super::changes::Changes;
 use super::wholes::{FOLLOWED_MAX, Scope, Whole, variable_of, variables_of, wholes_of};
-use super::{UpdateRequest, flows, reads};
 use crate::Node;
 
 /// A `DELETE … INSERT … WHERE`.
@@ -45,8 +45,6 @@ pub(super) struct GraphCopy {
 struct Named<'a> {
     whole: Arc<Whole<'a>>,
     names: Vec<(Variable, NamedNode)>,
-    /// Whether that solution may depend on what is stored.
-    is_conditional: bool,
 }
 
 pub(super) struct WholeGraphs<'a> {
@@ -55,7 +53,7 @@ pub(super) struct WholeGraphs<'a> {
 }
 
 impl<'a> WholeGraphs<'a> {
-    /// Takes a short query for each whole pattern that a template repeats, unless it is all of the clause.
+    /// Reads no triple. It evaluates the constants beside each whole pattern that a template repeats, if there are any.
     pub async fn read_by(
         Modify { delete, insert, using, clause, base_iri }: Modify<'a>,
         node: &Arc<Node>,
@@ -86,13 +84,9 @@ impl<'a> WholeGraphs<'a> {
             wanted.sort();
             wanted.dedup();
             let Some(rest) = whole.rest(&wanted) else {
-                patterns.push(Named { whole, names: Vec::new(), is_conditional: false });
+                patterns.push(Named { whole, names: Vec::new() });
                 continue;
             };
-            // A stored name is not mistyped, and a catalogue may list graphs that are empty.
-            if source.is_some_and(|source| flows::is_stored(source, &rest)) {
-                continue;
-            }
             let view =
                 read_in(node, request, using, &rest, changes, seen).await?.with_base(base_iri).probing();
             let solutions = match view.select(&rest, &wanted, true, Some(FOLLOWED_MAX - patterns.len())).await
@@ -101,10 +95,11 @@ impl<'a> WholeGraphs<'a> {
                 Err(Error::OverBudget(_)) => continue,
                 solutions => solutions?,
             };
-            let is_conditional = !reads::reads_of(&rest, using).is_empty();
+            let chosen = source.filter(|_| whole.is_graph_chosen);
             for batch in solutions.batches() {
                 let rows = (0..batch.rows).filter_map(|row| names_of(wanted.iter().zip(batch.row(row))));
-                patterns.extend(rows.map(|names| Named { whole: whole.clone(), names, is_conditional }));
+                let rows = rows.map(|names| Named { whole: whole.clone(), names });
+                patterns.extend(rows.filter(|named| chosen.is_none_or(|it| named.value_of(it).is_some())));
             }
         }
         Ok(Self { patterns, using })
@@ -114,7 +109,7 @@ impl<'a> WholeGraphs<'a> {
     pub fn cleared_by(&self, delete: &[GroundQuadPattern]) -> Vec<(GraphTarget, bool)> {
         let wholes = self.patterns.iter().filter(|named| named.whole.except.is_none());
         let cleared = wholes.flat_map(|named| {
-            self.deleted_from(named, delete).into_iter().map(|target| (target, !named.is_conditional))
+            self.deleted_from(named, delete).into_iter().map(|target| (target, !named.whole.is_conditional))
         });
         cleared.take(FOLLOWED_MAX).collect()
     }

@@ -1,7 +1,7 @@
 //! The patterns that give a clause a solution for each triple of a graph, if it has any solution for one.
 //!
 //! Only one thing is read from the text: that nothing in the clause tells one triple from another. Whether the rest of the
-//! clause has a solution, and which graphs that names, is left to [a query](Whole::rest).
+//! clause has a solution, and which graphs that names, is left to [a query](Whole::rest) of its constants.
 
 use hexad_sparql::operands;
 use rustc_hash::FxHashSet;
@@ -9,7 +9,6 @@ use spargebra::algebra::{Expression, Function, GraphPattern};
 use spargebra::term::{NamedNode, NamedNodePattern, TermPattern, TriplePattern, Variable};
 
 use super::flows::{in_scope, parts_of};
-use super::reads;
 
 /// An operation is followed for at most so many patterns, and so many copies.
 pub(super) const FOLLOWED_MAX: usize = 256;
@@ -26,7 +25,11 @@ pub(super) struct Whole<'a> {
     pub is_graph_hidden: bool,
     /// A filter chooses among the graphs of `USING NAMED`.
     pub is_chosen_from_dataset: bool,
-    /// The variables that may differ from triple to triple.
+    /// The rest of the clause says which graphs the variable of the `scope` stands for.
+    pub is_graph_chosen: bool,
+    /// What is stored may leave the clause without any solution.
+    pub is_conditional: bool,
+    /// The variables that may differ from triple to triple, or depend on what is stored.
     varying: FxHashSet<&'a Variable>,
     /// From the inside out.
     rest: Vec<Part<'a>>,
@@ -34,8 +37,7 @@ pub(super) struct Whole<'a> {
 
 /// A part of the clause that is the same for each triple.
 enum Part<'a> {
-    Join(&'a GraphPattern, Scope<'a>),
-    Exists(&'a NamedNodePattern),
+    Join(GraphPattern),
     Among(&'a Variable, Vec<&'a NamedNode>),
     Bind(&'a Variable, &'a Expression),
     Filter(&'a Expression),
@@ -49,12 +51,12 @@ pub(super) fn wholes_of<'a>(
     named: Option<&'a [NamedNode]>,
 ) -> Vec<Whole<'a>> {
     let within = |inner| wholes_of(inner, scope, named).into_iter();
-    let joined = |inner, other| within(inner).filter_map(move |whole| whole.joined(other, scope));
+    let joined = |inner, other| within(inner).filter_map(move |whole| whole.joined(other));
     let mut wholes: Vec<_> = match pattern {
         GraphPattern::Graph { name, inner } => {
             let mut wholes = wholes_of(inner, Some(name), named);
             let nested = wholes.iter_mut().filter(|whole| whole.scope != Some(name));
-            nested.for_each(|whole| whole.rest.push(Part::Exists(name)));
+            nested.for_each(|whole| whole.is_conditional = true);
             wholes
         }
         GraphPattern::Union { left, right } => within(left).chain(within(right)).collect(),
@@ -72,7 +74,7 @@ pub(super) fn wholes_of<'a>(
             wholes
         }
         GraphPattern::Extend { inner, variable, expression } => {
-            within(inner).filter_map(|whole| whole.bound(variable, expression, scope)).collect()
+            within(inner).filter_map(|whole| whole.bound(variable, expression)).collect()
         }
         GraphPattern::OrderBy { inner, .. }
         | GraphPattern::Distinct { inner }
@@ -84,7 +86,7 @@ pub(super) fn wholes_of<'a>(
             within(left).filter_map(|whole| whole.without(right, scope)).collect()
         }
         GraphPattern::Filter { expr, inner } => {
-            within(inner).filter_map(|whole| whole.among(expr, scope, named).filtered(expr, scope)).collect()
+            within(inner).filter_map(|whole| whole.among(expr, named).filtered(expr, scope)).collect()
         }
         _ => Vec::from_iter(any_triple(pattern).map(|variables| Whole::new(variables, scope))),
     };
@@ -95,39 +97,34 @@ pub(super) fn wholes_of<'a>(
 impl<'a> Whole<'a> {
     fn new(variables: [&'a Variable; 3], scope: Scope<'a>) -> Self {
         let varying = variables.into_iter().chain(variable_of(scope)).collect();
-        let (is_graph_hidden, is_chosen_from_dataset) = (false, false);
         Self {
             variables,
             scope,
             except: None,
-            is_graph_hidden,
-            is_chosen_from_dataset,
+            is_graph_hidden: false,
+            is_chosen_from_dataset: false,
+            is_graph_chosen: false,
+            is_conditional: false,
             varying,
             rest: vec![],
         }
     }
 
-    /// The clause without this pattern, and without all that varies with its triples. `None` if that has one solution,
+    /// The clause without all that reads triples, or varies with them. `None` if that has one solution,
     /// which binds none of the `wanted` variables.
     pub fn rest(&self, wanted: &[Variable]) -> Option<GraphPattern> {
         let is_idle = |part: &Part<'_>| match part {
             Part::Bind(variable, _) => !wanted.contains(variable),
+            Part::Join(constants) => has_one_solution(constants),
             part => matches!(part, Part::Project(_)),
         };
         if self.rest.iter().all(is_idle) {
             return None;
         }
-        let unit = || GraphPattern::Bgp { patterns: Vec::new() };
-        let in_graph = |name: &NamedNodePattern, inner| GraphPattern::Graph {
-            name: name.clone(),
-            inner: Box::new(inner),
-        };
         Some(self.rest.iter().fold(unit(), |inner, part| {
             let inner = Box::new(inner);
             let right = match *part {
-                Part::Join(other, None) => other.clone(),
-                Part::Join(other, Some(name)) => in_graph(name, other.clone()),
-                Part::Exists(name) => in_graph(name, unit()),
+                Part::Join(ref constants) => constants.clone(),
                 Part::Among(variable, ref iris) => GraphPattern::Values {
                     variables: vec![variable.clone()],
                     bindings: iris.iter().map(|&iri| vec![Some(iri.clone().into())]).collect(),
@@ -152,31 +149,39 @@ impl<'a> Whole<'a> {
         variable_of(self.scope).filter(|it| !self.is_graph_hidden && !self.variables.contains(it))
     }
 
-    fn joined(mut self, other: &'a GraphPattern, scope: Scope<'a>) -> Option<Self> {
-        let (bound, graph) = (in_scope(other), self.free_graph());
-        if bound.iter().any(|&it| self.varying.contains(it) && Some(it) != graph) {
-            return None;
+    fn joined(mut self, other: &'a GraphPattern) -> Option<Self> {
+        let constants = constants_of(other, &mut self.is_conditional)?;
+        let (known, graph) = (in_scope(&constants), self.free_graph());
+        let mut bound = in_scope(other);
+        bound.sort();
+        bound.dedup();
+        for variable in bound {
+            match known.contains(&variable) {
+                true if Some(variable) == graph => self.choose_graph(variable),
+                true if self.varying.contains(variable) => return None,
+                true => {}
+                false if Some(variable) == graph || self.variables.contains(&variable) => return None,
+                false => {
+                    self.is_conditional |=
+                        self.varying.contains(variable) || self.rest.iter().any(|it| it.binds(variable));
+                    self.varying.insert(variable);
+                }
+            }
         }
-        let named_graph = graph.filter(|it| bound.contains(it));
-        let scope = scope.filter(|_| !reads::reads_of(other, None).is_empty());
-        // Within a missing graph nothing has a solution, and no service is to be called twice.
-        let calls_service = reads::calls_service(other);
-        if (scope.is_some() || calls_service) && named_graph.is_none() && has_solution_anyway(other) {
-            self.varying.extend(bound);
-            return Some(self);
-        }
-        if let Some(graph) = named_graph {
-            self.varying.remove(graph);
-        }
-        self.rest.push(Part::Join(other, scope));
-        (!calls_service).then_some(self)
+        self.rest.push(Part::Join(constants));
+        Some(self)
     }
 
-    fn bound(mut self, variable: &'a Variable, expression: &'a Expression, scope: Scope<'a>) -> Option<Self> {
+    fn choose_graph(&mut self, graph: &Variable) {
+        self.varying.remove(graph);
+        self.is_graph_chosen = true;
+    }
+
+    fn bound(mut self, variable: &'a Variable, expression: &'a Expression) -> Option<Self> {
         if self.varying.contains(variable) {
             return None;
         }
-        match self.varies(expression, scope) {
+        match self.varies(expression) {
             true => _ = self.varying.insert(variable),
             false => self.rest.push(Part::Bind(variable, expression)),
         }
@@ -195,15 +200,15 @@ impl<'a> Whole<'a> {
     }
 
     /// Gives the graph's variable the values among which `condition` can be seen to choose, if it has none yet.
-    fn among(mut self, condition: &'a Expression, scope: Scope<'a>, named: Option<&'a [NamedNode]>) -> Self {
+    fn among(mut self, condition: &'a Expression, named: Option<&'a [NamedNode]>) -> Self {
         let Some(graph) = self.free_graph().filter(|it| self.varying.contains(it)) else { return self };
         let is_graph = |it: &Expression| matches!(it, Expression::Variable(variable) if variable == graph);
         if let Expression::Equal(left, right) | Expression::SameTerm(left, right) = condition
             && let Some((_, value)) = [(left, right), (right, left)].into_iter().find(|it| is_graph(it.0))
-            && !self.varies(value, scope)
+            && !self.varies(value)
         {
             self.rest.push(Part::Bind(graph, value));
-            self.varying.remove(graph);
+            self.choose_graph(graph);
         } else if parts_of(condition).any(is_graph) {
             let comparisons = parts_of(condition).filter(|it| {
                 matches!(it, Expression::Equal(..) | Expression::SameTerm(..) | Expression::In(..))
@@ -212,9 +217,10 @@ impl<'a> Whole<'a> {
                 comparisons.map(operands).filter(|all| all.iter().any(|it| is_graph(it))).flatten();
             let iris =
                 compared.filter_map(|it| if let Expression::NamedNode(iri) = it { Some(iri) } else { None });
-            self.rest.push(Part::Among(graph, iris.chain(named.unwrap_or_default()).collect()));
+            self.rest
+                .push(Part::Among(graph, iris.chain(named.unwrap_or_default()).take(FOLLOWED_MAX).collect()));
             self.is_chosen_from_dataset = named.is_some();
-            self.varying.remove(graph);
+            self.choose_graph(graph);
         }
         self
     }
@@ -223,7 +229,7 @@ impl<'a> Whole<'a> {
         let mut unseen = vec![condition];
         while let Some(condition) = unseen.pop() {
             match condition {
-                _ if !self.varies(condition, scope) => self.rest.push(Part::Filter(condition)),
+                _ if !self.varies(condition) => self.rest.push(Part::Filter(condition)),
                 Expression::And(left, right) => unseen.extend([&**left, right]),
                 Expression::Not(inner) => {
                     let Expression::Exists(other) = &**inner else { return None };
@@ -245,18 +251,18 @@ impl<'a> Whole<'a> {
     }
 
     /// Whether `expression` may have another value for another triple.
-    fn varies(&self, expression: &Expression, scope: Scope<'_>) -> bool {
-        use Function::{BNode, Rand, StrUuid, Uuid};
-        parts_of(expression).any(|part| match part {
-            Expression::Variable(it) | Expression::Bound(it) => self.varying.contains(it),
-            Expression::FunctionCall(Rand | Uuid | StrUuid | BNode, _) => true,
-            Expression::Exists(other) => {
-                scope.is_some()
-                    || !has_only_triples(other)
-                    || in_scope(other).iter().any(|it| self.varying.contains(it))
-            }
-            _ => false,
-        })
+    fn varies(&self, expression: &Expression) -> bool {
+        !is_constant(expression, |variable| !self.varying.contains(variable))
+    }
+}
+
+impl Part<'_> {
+    fn binds(&self, variable: &Variable) -> bool {
+        match self {
+            Self::Join(constants) => in_scope(constants).contains(&variable),
+            Self::Among(bound, _) | Self::Bind(bound, _) => *bound == variable,
+            Self::Filter(_) | Self::Project(_) => false,
+        }
     }
 }
 
@@ -267,22 +273,73 @@ pub(super) fn variable_of(scope: Scope<'_>) -> Option<&Variable> {
     }
 }
 
-fn has_solution_anyway(pattern: &GraphPattern) -> bool {
-    match pattern {
-        GraphPattern::Bgp { patterns } => patterns.is_empty(),
-        GraphPattern::Group { variables, .. } => variables.is_empty(),
-        GraphPattern::Extend { inner, .. }
-        | GraphPattern::Project { inner, .. }
-        | GraphPattern::LeftJoin { left: inner, .. } => has_solution_anyway(inner),
-        _ => false,
+fn unit() -> GraphPattern {
+    GraphPattern::Bgp { patterns: Vec::new() }
+}
+
+/// `pattern` without its `OPTIONAL`s and totals, which may be costly. `None` if it needs other stored triples.
+///
+/// Sets `is_conditional` if what is left out may rule a solution out.
+fn constants_of(pattern: &GraphPattern, is_conditional: &mut bool) -> Option<GraphPattern> {
+    let mut within = |inner| constants_of(inner, is_conditional).map(Box::new);
+    let can_evaluate = |expression, full, kept: &GraphPattern| {
+        let (bound, known) = (in_scope(full), in_scope(kept));
+        is_constant(expression, |it| known.contains(&it) || !bound.contains(&it))
+    };
+    Some(match pattern {
+        GraphPattern::Bgp { patterns } if patterns.is_empty() => unit(),
+        GraphPattern::Group { variables, .. } if variables.is_empty() => unit(),
+        GraphPattern::Values { variables, bindings } => GraphPattern::Values {
+            variables: variables.clone(),
+            bindings: bindings.iter().take(FOLLOWED_MAX).cloned().collect(),
+        },
+        GraphPattern::LeftJoin { left, .. } => *within(left)?,
+        GraphPattern::Union { left, right } => {
+            GraphPattern::Union { left: within(left)?, right: within(right)? }
+        }
+        GraphPattern::Join { left: a, right: b } => {
+            let (left, right) = (within(a)?, within(b)?);
+            let (bound, known) = (in_scope(b), [in_scope(&left), in_scope(&right)]);
+            *is_conditional |= in_scope(a)
+                .iter()
+                .any(|it| bound.contains(it) && known.iter().any(|side| !side.contains(it)));
+            GraphPattern::Join { left, right }
+        }
+        GraphPattern::Extend { inner: full, variable, expression } => match within(full)? {
+            inner if can_evaluate(expression, full, &inner) => {
+                GraphPattern::Extend { inner, variable: variable.clone(), expression: expression.clone() }
+            }
+            inner => *inner,
+        },
+        GraphPattern::Filter { inner: full, expr } => {
+            let inner = within(full).filter(|inner| can_evaluate(expr, full, inner))?;
+            GraphPattern::Filter { inner, expr: expr.clone() }
+        }
+        GraphPattern::Project { inner, variables } => {
+            let inner = within(inner)?;
+            let known = in_scope(&inner);
+            let variables = variables.iter().filter(|it| known.contains(it)).cloned().collect();
+            GraphPattern::Project { inner, variables }
+        }
+        _ => return None,
+    })
+}
+
+fn has_one_solution(constants: &GraphPattern) -> bool {
+    match constants {
+        GraphPattern::Project { inner, .. } => has_one_solution(inner),
+        _ => *constants == unit(),
     }
 }
 
-fn has_only_triples(pattern: &GraphPattern) -> bool {
-    match pattern {
-        GraphPattern::Graph { inner, .. } => has_only_triples(inner),
-        _ => matches!(pattern, GraphPattern::Bgp { .. }),
-    }
+/// Whether `expression` has one value for given values of the variables that are known.
+fn is_constant(expression: &Expression, is_known: impl Fn(&Variable) -> bool) -> bool {
+    use Function::{BNode, Rand, StrUuid, Uuid};
+    parts_of(expression).all(|part| match part {
+        Expression::Variable(it) | Expression::Bound(it) => is_known(it),
+        Expression::FunctionCall(Rand | Uuid | StrUuid | BNode, _) | Expression::Exists(_) => false,
+        _ => true,
+    })
 }
 
 fn any_triple(pattern: &GraphPattern) -> Option<[&Variable; 3]> {
