@@ -38,6 +38,9 @@ The independent test of that fix (5bab409d) found these regressions. The table a
 
 Twelve rows of `missing_sources.txt` went back to the expected failures, each with the outcome that it had before that fix. Eight rows are new.
 
+Against the build before 5bab409d, none of the test's 17,000 generated updates goes from a 400 to a 204, and none of the 8,500 without a missing source changes its status.
+28 with a missing source go from a 204 to a 400, as do 9 of 57 written by hand. Some of those 400s are needless, and `X21-empty-sources-taken-for-missing.py` has three of them.
+
 ## Open
 
 | expected failure | what | why |

@@ -12,6 +12,12 @@ UPDATES = [
     ?p ?o } INSERT { GRAPH :g { ?s ?p ?o } } WHERE { ?s ?p ?o }""",
     """CLEAR GRAPH :g ; INSERT { GRAPH :g { :report :lists ?s } } WHERE { GRAPH :a { ?s :p ?o } } ; DELETE { ?s
     ?p ?o } INSERT { GRAPH :g { ?s ?p ?o } } WHERE { ?s ?p ?o }""",
+    """CLEAR GRAPH :g ; INSERT { GRAPH :g { ?s ?p ?o } } WHERE { GRAPH ?x { ?s ?p ?o } FILTER(?x = :override ||
+    STRSTARTS(STR(?x), STR(:a))) }""",
+    """LOAD SILENT :missing INTO GRAPH :b ; CLEAR GRAPH :g ; INSERT { GRAPH :g { ?s :bad ?o } } WHERE { GRAPH ?x
+    { ?s :p ?o FILTER(?o < 0) } }""",
+    """LOAD SILENT :missing INTO GRAPH :b ; WITH :g DELETE { :s :p 1 } INSERT { :s :p "failed" } WHERE { FILTER
+    NOT EXISTS { GRAPH :b { ?s ?p ?o } } }""",
 ]
 
 
