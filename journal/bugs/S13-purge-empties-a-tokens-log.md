@@ -40,7 +40,8 @@ A whole name counts as a prefix that ends in `>`. So it is erased, unlike one th
 **Not chosen.** Rules in the nodes' memory would need no commit, but a restart would change the answer. A list of them would need a place in the layout, and a bound.
 Storing them before the request is answered would stop reads while writes are refused. Marking every prefix of a name gives the name away.
 
-**A trap.** One term keeps a new cluster from taking bands, or a restore on its nodes. So the node waits until there is a listed commit.
+**A trap.** One term keeps a new cluster from taking bands, or a restore on its nodes. So the node waits until a listed commit has a named graph, before which no name can be erased.
+At first any listed commit would do, and the independent test of this fix lost a backup's bands to a `DROP ALL` and a read: `fixed/S13-jwts-read-keeps-bands-out.py`.
 
 **Test.** access: `a_purge_leaves_the_commits_to_an_erased_graph_on_the_lists_of_the_jwts_that_may_read_it`.
 On three nodes, with 3,000 graphs and a restart before the purge, three JWTs had none of their two commits before the fix, and both after it. A fourth, for other graphs, had none.
@@ -48,4 +49,16 @@ On three nodes, with 3,000 graphs and a restart before the purge, three JWTs had
 **Cost.** One commit for each new list of rules, and about 45 bytes of text for each rule, for good. They can confirm a guess of a rule, which may be an erased graph's whole name.
 With a provider, each batch of a purge reads the whole list of commits, and makes 16 further look-ups if it has a listed graph.
 
-**What is left.** Rules that a node has not yet stored when the purge comes: it tries every 5 s while writes are refused, holds 64 lists at most, and forgets them if it stops. The JWT's next request makes up for that.
+**What is left.** Rules that a node has not yet stored when the purge comes: it tries every 5 s while writes are refused or no named graph has been written, holds 64 lists at most, and forgets them if it stops. The JWT's next request makes up for that.
+
+## Marks in a backup
+
+**Found by** the independent test of these fixes: after a restore by files and a purge, a reader of `urn:lab:*` saw 41 of 101 commits to hidden graphs.
+
+**Cause.** A backup carries the marks, and its restore gives out again the erased ids that were the last of their buckets.
+
+**Fix.** A mark's hash includes the number of the first commit, which each restore draws anew. The list begins at the restore, so it needs no earlier mark.
+
+**Test.** `fixed/S13-restored-marks-fit-hidden-graphs.py`.
+
+**Cost.** If a recovery rolls a restore back, the marks from before it no longer count.

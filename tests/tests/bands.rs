@@ -1,10 +1,12 @@
 //! `hexad cluster bands`, and what must hold of a cluster afterwards.
 
 use std::fs;
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
+use hexad_log::{LoadOutcome, LoadRecord, LoadStep};
+use hexad_node::load::Call;
 use hexad_tests::{Builder, Cluster, wait_until};
 
 const THINGS: usize = 4_000;
@@ -118,6 +120,31 @@ fn both_kinds_of_backup_bring_their_bands_and_fit_a_cluster_with_others() {
     run(&target, &["cluster", "bands", &file(&target, "other.nt", &graph().replace("kind1", "kind9"))], 0);
     assert!(run(&target, &["restore", files], 0).contains("other bands"));
     check_terms(&target, 1);
+}
+
+#[test]
+fn a_restore_waits_for_an_open_load_to_set_its_bands() {
+    let source = loaded_with_bands();
+    let place = &format!("{}/files", source.dir().display());
+    run(&source, &["backup", "--files", place], 0);
+    let target = builder().nodes(1).start();
+    let append = |record: LoadRecord| {
+        let request = target.request(1, "POST", LoadRecord::PATH);
+        request.bare_body(postcard::to_stdvec(&record).unwrap()).send()
+    };
+    let opened = append(LoadRecord::Open { token: 1 }).ok();
+    let LoadOutcome::Done(load) = postcard::from_bytes(&opened.body).unwrap() else { panic!() };
+    let args = ["restore", place, "--endpoint", target.url(1)];
+    let mut restore = hexad_tests::hexad().args(args).stderr(Stdio::piped()).spawn().unwrap();
+    for line in BufReader::new(restore.stderr.take().unwrap()).lines().map(Result::unwrap) {
+        assert!(!line.contains("left out"), "{line}");
+        // On busy cores it may have expired by itself.
+        if line.contains("under way") {
+            append(LoadRecord::Step(load, LoadStep::Abort));
+        }
+    }
+    assert!(restore.wait().unwrap().success());
+    assert!(widest_stage(&target, 1) <= 8);
 }
 
 fn largest_file(folder: &Path) -> Option<(u64, PathBuf)> {

@@ -7,6 +7,7 @@ mod sample;
 
 use std::path::PathBuf;
 
+use hexad_log::LoadOutcome;
 use hexad_model::{BUCKETS, Band, Bands, Error, Result};
 use hexad_node::load::{ReadCommit, SetBands};
 use indicatif::ProgressBar;
@@ -18,10 +19,13 @@ use crate::command::interruptibly;
 use crate::input::source::{Source, parse_format};
 use crate::partitions::Partitions;
 use crate::scratch::ScratchSpace;
+use crate::session::{unexpected, until_allowed};
 use crate::settings::Settings;
 
 const MEMORY_BYTES: usize = 1 << 30;
 const LITERALS_NAME: &str = "(literals)";
+/// The only refusal of bands that passes. Nodes of every version tell it by these words alone.
+const LOAD_IS_OPEN: &str = "a load or a dump is under way";
 
 #[derive(Debug, clap::Args)]
 pub struct BandsArgs {
@@ -124,14 +128,19 @@ pub(crate) fn restore(cluster: &Cluster, list: &[Band]) -> Result<()> {
     if !are_lacking(cluster, list) {
         return Ok(());
     }
-    match cluster
-        .layout()
-        .format
-        .require(Band::since(list), "that")
-        .and_then(|()| cluster.ask_anyone(&SetBands(list.to_vec())))
-    {
-        Err(Error::Invalid(reason)) => eprintln!("warning: the backup's bands are left out: {reason}."),
-        outcome => outcome?,
+    let set = || {
+        let allowed = cluster.layout().format.require(Band::since(list), "that");
+        match allowed.and_then(|()| cluster.ask_anyone(&SetBands(list.to_vec()))) {
+            Err(Error::Invalid(reason)) if reason.contains(LOAD_IS_OPEN) => {
+                return Ok(LoadOutcome::Wait(reason));
+            }
+            Err(Error::Invalid(reason)) => eprintln!("warning: the backup's bands are left out: {reason}."),
+            outcome => outcome?,
+        }
+        Ok(LoadOutcome::Done(0))
+    };
+    if let outcome @ LoadOutcome::Wait(_) = until_allowed(cluster, &ProgressBar::hidden(), set)? {
+        return Err(unexpected(outcome));
     }
     cluster.fetch_layout(cluster.ask_anyone(&ReadCommit)?).map(drop)
 }

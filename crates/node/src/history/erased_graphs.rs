@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 use futures::future::BoxFuture;
 use hexad_log::Notes;
 use hexad_model::{
-    AllowedGraphs, Commit, Format, GraphRule, GraphTarget, Id, Result, TermList, TermParts, TermRef,
+    AllowedGraphs, Commit, CommitNumber, Format, GraphRule, GraphTarget, Id, Result, TermList, TermParts,
+    TermRef,
 };
 use hexad_store::IdSet;
 use rustc_hash::FxHashSet;
@@ -40,8 +41,9 @@ pub(super) enum Mark {
 }
 
 impl Mark {
-    fn of_graph(stem: &[u8], graph: Id) -> Self {
-        Self::OfGraph(hash(stem, graph))
+    /// A backup carries marks, and after its restore an erased id may be another graph's. The `first` commit's number is new then.
+    fn of_graph(stem: &[u8], graph: Id, first: CommitNumber) -> Self {
+        Self::OfGraph(hash(&[&first.0.to_le_bytes()[..], stem].concat(), graph))
     }
 
     fn of_whole_name(stem: &[u8]) -> Self {
@@ -73,6 +75,7 @@ impl Node {
             return Ok(());
         }
         let (at_least, mut graphs) = self.listed_graphs_among(terms, through).await?;
+        let first = self.log().layout().timeline.number_of(1);
         let lengths = match takes_jwts && !graphs.is_empty() {
             true => self.stem_lengths(at_least).await?,
             false => Vec::new(),
@@ -87,11 +90,11 @@ impl Node {
             let add = |id, name: TermRef<'_>| {
                 let TermParts::Iri(name) = name.parts() else { return true };
                 let matching = prefixes.iter().filter(|&prefix| name.starts_with(prefix));
-                marks.extend(matching.map(|prefix| Mark::of_graph(prefix.as_bytes(), id)));
+                marks.extend(matching.map(|prefix| Mark::of_graph(prefix.as_bytes(), id, first)));
                 let whole = format!("{name}{NAME_END}").into_bytes();
                 for stem in lengths.iter().filter_map(|&length| whole.get(..length)) {
                     let rule = Mark::of_jwt(stem);
-                    guesses.push((rule, Mark::of_graph(stem, id)));
+                    guesses.push((rule, Mark::of_graph(stem, id, first)));
                     guesses.extend((stem == whole).then(|| (rule, Mark::of_whole_name(stem))));
                 }
                 true
@@ -146,10 +149,11 @@ impl Node {
         let of_name = |name: &String| Mark::of_whole_name(name.as_bytes());
         let erased_names = self.stored_marks(names.iter().map(of_name), at_least).await?;
         names.retain(|name| erased_names.contains(&of_name(name)));
-        let mut marked = FxHashSet::default();
+        let (mut marked, first) = (FxHashSet::default(), self.log().layout().timeline.number_of(1));
         for stem in prefixes.into_iter().chain(names) {
             for graphs in erased.chunks(MARKS_AT_ONCE) {
-                let marks = Vec::from_iter(graphs.iter().map(|&id| Mark::of_graph(stem.as_bytes(), id)));
+                let marks =
+                    Vec::from_iter(graphs.iter().map(|&id| Mark::of_graph(stem.as_bytes(), id, first)));
                 let stored = self.stored_marks(marks.iter().copied(), at_least).await?;
                 marked
                     .extend(graphs.iter().zip(marks).filter(|(_, it)| stored.contains(it)).map(|(id, _)| id));

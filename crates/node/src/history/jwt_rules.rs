@@ -7,7 +7,8 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_model::{AllowedGraphs, Commit, RULES_BYTES_MAX, Result};
+use hexad_log::CommitNote;
+use hexad_model::{AllowedGraphs, Commit, GraphTarget, Id, RULES_BYTES_MAX, Result};
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 use tokio::sync::Semaphore;
@@ -68,9 +69,14 @@ impl Node {
         if marks.is_empty() {
             return Ok(true);
         }
-        // A cluster that has a term takes no bands, and no restore on its nodes.
+        // A cluster that has a term takes no bands, and no restore on its nodes. A write such as `DROP ALL` makes none.
         let (_, notes) = self.latest_notes(0, Instant::now() + APPEND_TIMEOUT).await?;
-        if notes.latest().is_empty() && notes.page_towards(Commit::MAX).is_none() {
+        let is_named =
+            |target: &GraphTarget| matches!(*target, GraphTarget::One(id) if id != Id::DEFAULT_GRAPH);
+        let may_name_graph = |note: &CommitNote| note.has_more_graphs || note.graphs.iter().any(is_named);
+        if !notes.latest().iter().any(|(_, note)| may_name_graph(note))
+            && notes.page_towards(Commit::MAX).is_none()
+        {
             return Ok(false);
         }
         self.store_marks(&marks).await.map(|()| true)

@@ -208,8 +208,9 @@ fn restore_quads(
             println!("Restoring the backup that was taken at commit {}.", manifest.commit);
         }
         let restored = files::Restore { cluster, settings, place, manifest, empty_at }.run(args.on_client);
+        let commit = restored.as_ref().ok().map(|report| report.commit);
         if !matches!(restored, Err(Failure::NothingChanged(_)))
-            && let Err(error) = runtime.block_on(catalog.note_restore(cluster.id()))
+            && let Err(error) = runtime.block_on(catalog.note_restore(cluster.id(), commit))
         {
             eprintln!("warning: this cluster's own backups will need a new place: {error}");
         }

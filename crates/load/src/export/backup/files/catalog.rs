@@ -6,6 +6,7 @@
 //!
 //! A place belongs to the cluster that made its latest backup. A restore leaves the note `restored-CLUSTER-after-NUMBER`,
 //! which lets the restored cluster take the place over, for as long as no other backup is made there.
+//! Copies share an id, so one that knows its commit also leaves that name with `-commit-COMMIT`.
 //! If two clusters write one number at once, nothing tells which of them was refused, so neither's backup is the latest.
 //!
 //! A copy of a cluster's folders has its id too. So a backup is followed only by a cluster that has its last write. If that
@@ -168,9 +169,16 @@ impl<'a> Catalog<'a> {
         format!("{RESTORE_NOTE}{cluster_id:032x}-after-{:06}", self.last_number())
     }
 
-    /// Whether a cluster with this id was restored from here after the latest backup.
-    pub fn was_restored_since(&self, cluster_id: RandomId) -> bool {
-        self.notes.contains(&self.restore_note(cluster_id))
+    /// Whether this cluster was restored from here after the latest backup. If no note names a commit, its id must do.
+    pub fn was_restored_since(
+        &self,
+        cluster_id: RandomId,
+        has_commit: impl Fn(CommitNumber) -> bool,
+    ) -> bool {
+        let note = self.restore_note(cluster_id);
+        let commit_in = |name: &String| name.strip_prefix(&note)?.strip_prefix("-commit-")?.parse().ok();
+        let commits = Vec::from_iter(self.notes.iter().filter_map(commit_in));
+        self.notes.contains(&note) && (commits.is_empty() || commits.into_iter().any(has_commit))
     }
 
     /// Whether this cluster made the latest backup, or was restored from here since. A backup that names no cluster is
@@ -181,7 +189,7 @@ impl<'a> Catalog<'a> {
         let kept = &last & &self.clusters_at(self.last_number().saturating_sub(1));
         let owners = if kept.is_empty() { last } else { kept };
         owners.contains(&cluster_id.0)
-            || self.was_restored_since(cluster_id)
+            || self.was_restored_since(cluster_id, &has_commit)
             || self.entries.last().is_none_or(|it| it.cluster_id.is_none() && has_commit(it.commit))
     }
 
@@ -214,8 +222,12 @@ impl<'a> Catalog<'a> {
         own.filter(|it| !earlier.entries.contains(it)).map(|it| it.commit).collect()
     }
 
-    pub async fn note_restore(&self, cluster_id: RandomId) -> Result<()> {
-        self.place.put(&self.restore_note(cluster_id), "This cluster may back up here next.\n".into()).await
+    pub async fn note_restore(&self, cluster_id: RandomId, commit: Option<CommitNumber>) -> Result<()> {
+        let (note, text) = (self.restore_note(cluster_id), "This cluster may back up here next.\n");
+        if let Some(commit) = commit {
+            self.place.put(&format!("{note}-commit-{commit}"), text.into()).await?;
+        }
+        self.place.put(&note, text.into()).await
     }
 
     pub async fn note_fork(&self, RandomId(cluster_id): RandomId) -> Result<()> {

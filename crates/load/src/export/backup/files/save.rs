@@ -48,7 +48,8 @@ pub fn save(cluster: &Cluster, place: &Place, quiet: bool) -> Result<()> {
     let timeline = &cluster.fetch_layout(latest_commit)?.timeline;
     let has_commit = |number| timeline.commit_of(&SnapshotName::Number(number), latest_commit).is_ok();
     // A restore renumbers every commit, beyond even those that the original of a copy makes later.
-    let is_restored = |commit| commit < timeline.number_of(1) && now.was_restored_since(cluster.id());
+    let is_restored =
+        |commit| commit < timeline.number_of(1) && now.was_restored_since(cluster.id(), has_commit);
     let followed = now.latest_of(cluster.id()).filter(|&(commit, _)| !is_restored(commit));
     let is_behind = followed.is_some_and(|(_, last_write)| !has_commit(last_write));
     let has_parted = followed.is_some_and(|(commit, _)| !has_commit(commit));

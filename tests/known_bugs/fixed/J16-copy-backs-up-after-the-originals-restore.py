@@ -1,0 +1,45 @@
+#!/usr/bin/env python3
+"""A copy that was restored before the latest backup must be refused, even if the original has been restored since."""
+import shutil
+
+from cases import insist, start_small
+from harness import Cluster, expect, main
+
+
+def case(cluster):
+    place, copy = cluster.scratch / "place", Cluster(cluster.binary, cluster.scratch)
+    copy.dir = cluster.scratch / "copy"
+    start_small(cluster)
+    insist(cluster, "INSERT DATA { :s :is :monday }")
+    cluster.hexad("backup", "--files", place, check=True)
+
+    # A drill on a copy, with every address changed: empty it, and restore.
+    cluster.down()
+    shutil.copytree(cluster.folder(1), copy.folder(1))
+    settings = (cluster.dir / "cluster.toml").read_text()
+    (copy.dir / "cluster.toml").write_text(settings.replace("7878", "7979").replace("8878", "8979"))
+    cluster.up()
+    copy.up()
+    insist(copy, "DROP ALL")
+    copy.hexad("restore", place, "--endpoint", copy.urls[1], check=True)
+
+    for day in ("tuesday", "wednesday"):
+        insist(cluster, f"INSERT DATA {{ :s :is :{day} }}")
+        cluster.hexad("backup", "--files", place, check=True)
+    insist(cluster, "DROP ALL")
+    cluster.hexad("restore", place, check=True)
+    of_copy = copy.hexad("backup", "--files", place, "--endpoint", copy.urls[1])
+    of_original = cluster.hexad("backup", "--files", place)
+
+    copy.down()
+    cluster.down()
+    cluster.dir = cluster.scratch / "new"
+    start_small(cluster)
+    done = cluster.hexad("restore", place)
+    rows = cluster.rows("SELECT ?o { :s :is ?o }")
+    expect(of_copy.returncode == 1 and (len(rows) == 3 or (done.returncode == 1 and "--at" in done.stderr)),
+           f"the copy's backup exits with {of_copy.returncode}; a plain restore with {done.returncode}, and gives {rows}")
+    expect(of_original.returncode == 0, f"the original is refused: {of_original.stderr}")
+
+
+main(case)
