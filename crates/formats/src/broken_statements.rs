@@ -87,7 +87,7 @@ impl BrokenStatements {
         self.is_after_subject = self.has_graphs && is_node(line) && words(line).nth(1).is_none();
         match (literal_begun_by(line), &mut self.literal) {
             (Some(begun), _) => {
-                self.unclosed_since = (!begun.is_doubtful).then_some(number);
+                self.unclosed_since = (!begun.is_doubtful && !may_be_whole(line)).then_some(number);
                 self.literal = Some(begun);
             }
             (None, Some(literal)) => literal.has_statement = literal.has_statement || is_statement(line),
@@ -154,6 +154,14 @@ fn literal_begun_by(line: &[u8]) -> Option<OpenLiteral> {
     };
     let is_doubtful = !quote.is_unpaired || line.ends_with(b" .");
     (is_begun && !is_statement(line)).then_some(OpenLiteral { is_doubtful, has_statement: false })
+}
+
+/// Whether a line with an unpaired quote has a dot at its end or before a comment, or has its first quote in an IRI.
+fn may_be_whole(line: &[u8]) -> bool {
+    let mut ends = memchr::memchr_iter(b'#', line).chain([line.len()]);
+    let before_quote = line.iter().take_while(|&&byte| byte != b'"');
+    ends.any(|end| line[..end].trim_ascii_end().ends_with(b"."))
+        || before_quote.filter(|byte| b"<>".contains(byte)).last() == Some(&b'<')
 }
 
 /// The quote with which `line` may end the `literal`. A line that begins as a statement does is more likely to be a bad

@@ -101,6 +101,20 @@ fn a_text_that_ends_inside_a_literal_gives_none_of_its_lines_as_a_statement() {
 }
 
 #[test]
+fn a_stray_quote_in_a_file_of_links_costs_only_its_line_however_that_ends() {
+    let check_line = |rest: &str| {
+        let text = format!("<e:s> <e:p> <e:1> .\n<e:s> <e:p> {rest}\n<e:s> <e:p> <e:2> .\n");
+        check(RdfFormat::NTriples, text, 2, &[2]);
+    };
+    for object in ["<e:3.5\"_disk>", "\"abc", "\"C:\\\"", "\"5\" disk\"@en"] {
+        for end in [" .", "\t.", ".", " . # checked", ".# checked", "\t.\t# checked"] {
+            check_line(&format!("{object}{end}"));
+        }
+    }
+    check_line("<e:3.5\"_disk>");
+}
+
+#[test]
 fn stray_quotes_in_a_long_file_of_n_triples_cost_only_their_lines() {
     let valid = "<e:s> <e:p> \"x\" . # 5\" disks.\n".repeat(5000);
     let bad =
