@@ -8,3 +8,4 @@
 - **Cost.** `ORDER BY BNODE() LIMIT 10` no longer shuffles. `RAND()` does.
 - **What remains.** After a join, an `OPTIONAL` or a `GROUP BY`, or through an expression such as `COALESCE`, the label is still the key. `pages-ordered-by-new-blank-nodes.py` shows the first, and is expected to fail. `UUID()` has an order by the standard, and is left to chance as `RAND()` is.
 - **Weighed, and not built.** If nodes that rows share tied too, `ORDER BY ?b ?o` would part the rows of one node. So would an order by the row that made the node, since two such rows can be equal.
+- **Its independent test** found that a node from a subquery under `GRAPH ?g` is still sorted by its label: the pages had 70 of 100 rows. The likely cause is that `is_new_in_each_row` does not see through the plan that runs it for each graph. No fix was tried. The same script shows it.

@@ -31,4 +31,4 @@
 - **Not chosen.** A bare TCP connection would go round `https_proxy`. The client's own limit on connecting covers the handshake too, so a busy endpoint would pass for a dead one.
 - **Tests.** federation: `an_endpoint_that_fails_in_the_handshake_of_tls_is_not_out_of_reach`, and `fixed/silent-service-on-a-dead-host.py`.
 - **Cost.** A firewall that enforces a quota by dropping packets now looks like a dead host, as one that refuses them did. A dead host with three addresses or more can still get the 400.
-- **Also found, and left.** The 400 goes by what an update asks to remove, so it also meets a `DROP SILENT` of a missing graph, a delete of an absent triple, or an upsert that changes nothing. Those can be sent apart.
+- **Also found, and left.** The 400 goes by what an update asks to remove, so it also meets a `DROP SILENT` of a missing graph, a delete of an absent triple, or an upsert that changes nothing. Those can be sent apart. `idle-removal-beside-a-silent-service.py` shows them, and is expected to fail.
