@@ -8,9 +8,9 @@ Found by: the independent test of the core, as it tried the fix for [a full disk
 
 **Cause.** A start has ways round a full disk: for the mark of an unwitnessed entry, for the note and for the last segment. Each was taken only if the disk had few free bytes.
 
-**Fix.** A disk that can take no new file counts as having no free bytes, for every part of the node. Some file systems show no free inodes although they have no limit, so the creation of a nameless file must fail too.
+**Fix.** Where the log is about to create a file, a disk that can take none counts as having no free bytes. At first that held for every part of the node, which [stopped writes](most-voters-out-of-inodes.md). Some file systems show no free inodes although they have no limit, so the creation of a nameless file must fail too.
 A tmpfs also counts a hard link as an inode. If the mark does not fit, the start removes the unsynced file of the commit index, which any power cut may take, and tries again.
 
-**Cost.** Such a disk is shown as full, and refuses loads and writes as early as a full one. A quota that the file system does not report is still not seen.
+**Cost.** A quota that the file system does not report is still not seen.
 
 **Test.** `tests/known_bugs/fixed/voter-out-of-inodes.py`, which gets no answer without the fix.

@@ -64,6 +64,9 @@ pub(crate) trait Volume: Send + Sync {
     fn create_dir(&self, path: &Path) -> io::Result<()>;
     fn sync_dir(&self, path: &Path) -> io::Result<()>;
     fn free_bytes(&self) -> io::Result<u64>;
+    fn free_bytes_for_new_files(&self) -> io::Result<u64> {
+        self.free_bytes()
+    }
     fn open_files_max(&self) -> Option<u64>;
 }
 
@@ -334,9 +337,13 @@ impl Disk {
         self.writable()?.sync_dir(&path).map_err(failed("sync", self.shown(&path)))
     }
 
-    /// The room for new files, so 0 on a disk that is out of inodes.
     pub fn free_bytes(&self) -> Result<u64> {
         self.volume.free_bytes().map_err(failed("measure", &self.top))
+    }
+
+    /// As [`Disk::free_bytes`], but 0 on a disk that is out of inodes, where only old files can grow.
+    pub fn free_bytes_for_new_files(&self) -> Result<u64> {
+        self.volume.free_bytes_for_new_files().map_err(failed("measure", &self.top))
     }
 
     /// How many files and sockets the process may have open.
@@ -539,8 +546,13 @@ impl Volume for Folder {
 
     fn free_bytes(&self) -> io::Result<u64> {
         let stats = rustix::fs::fstatvfs(&self.handle)?;
+        Ok(stats.f_bavail * stats.f_frsize)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn free_bytes_for_new_files(&self) -> io::Result<u64> {
+        let stats = rustix::fs::fstatvfs(&self.handle)?;
         // Some file systems have no limit on inodes, and show none as free. So a nameless file is tried.
-        #[cfg(target_os = "linux")]
         if stats.f_files > 0 && stats.f_favail == 0 {
             use rustix::fs::{Mode, OFlags, openat};
             let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
@@ -548,7 +560,7 @@ impl Volume for Folder {
                 return Ok(0);
             }
         }
-        Ok(stats.f_bavail * stats.f_frsize)
+        self.free_bytes()
     }
 
     fn open_files_max(&self) -> Option<u64> {

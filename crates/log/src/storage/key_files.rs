@@ -128,7 +128,9 @@ impl KeyFiles {
     /// The entries hold them too, and the room that is left for entries bounds them.
     pub fn write_unless_full(&self) -> Result<()> {
         match self.write() {
-            Err(Error::Disk(_)) if self.disk.free_bytes().is_ok_and(|free| free < RESERVE_BYTES / 2) => {
+            Err(Error::Disk(_))
+                if self.disk.free_bytes_for_new_files().is_ok_and(|free| free < RESERVE_BYTES / 2) =>
+            {
                 Ok(())
             }
             written => written,

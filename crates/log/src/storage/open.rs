@@ -145,7 +145,7 @@ fn scan_and_set_aside(disk: &Disk, on_damage: OnDamage) -> Result<Scan> {
     if let Some(last) = scan.unwitnessed()
         && let Err(error) = unwitnessed::write(disk, last)
     {
-        if disk.free_bytes()? > 0 {
+        if disk.free_bytes_for_new_files()? > 0 {
             return Err(error);
         }
         // Even a name can take room. The hint gives up its own, since any power cut may take it anyway.
@@ -286,7 +286,10 @@ fn write_again(disk: &Disk, segment: &Segment, is_shared: bool) -> Result<()> {
     let file = disk.open(segment.path())?;
     file.read_at(0, &mut bytes)?;
     // Without room for a new file, each byte is written over itself, which no crash can tear.
-    if !is_shared && file.len()? == segment.bytes && disk.free_bytes()? < segment.bytes + RESERVE_BYTES {
+    if !is_shared
+        && file.len()? == segment.bytes
+        && disk.free_bytes_for_new_files()? < segment.bytes + RESERVE_BYTES
+    {
         return disk.overwrite(segment.path(), &bytes);
     }
     disk.write_atomically(segment.path(), &bytes)

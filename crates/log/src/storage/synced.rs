@@ -288,7 +288,7 @@ impl SyncedNote {
     }
 
     fn has_room_to_begin_again(&self) -> bool {
-        self.disk.free_bytes().is_ok_and(|free_bytes| free_bytes >= ALLOCATED_BYTES)
+        self.disk.free_bytes_for_new_files().is_ok_and(|free_bytes| free_bytes >= ALLOCATED_BYTES)
     }
 
     fn open_file(&self) -> Result<(File, u64)> {

@@ -90,6 +90,10 @@ impl Volume for Watched<Arc<dyn Volume>> {
         self.call(Access::Read, |volume| volume.free_bytes())
     }
 
+    fn free_bytes_for_new_files(&self) -> io::Result<u64> {
+        self.call(Access::Read, |volume| volume.free_bytes_for_new_files())
+    }
+
     fn open_files_max(&self) -> Option<u64> {
         self.inner.open_files_max()
     }
