@@ -47,7 +47,7 @@ def case(cluster):
         subprocess.run(["fallocate", "-l", f"{free_mib() - left}M", cluster.folder(1) / "lost+found"], check=True)
         with contextlib.suppress(subprocess.TimeoutExpired):
             cluster.up("--only", "1", check=False, timeout=4)
-        is_copied = wait_until(lambda: not old.exists(), int(os.environ.get("WAIT", 45)))
+        is_copied = wait_until(lambda: not old.exists(), 45)
         print(cluster.hexad("cluster", "status", "--dir", cluster.dir).stdout, sorted(os.listdir(cluster.folder(1) / "log/voter")))
         if not is_copied and os.environ.get("WRITE"):
             write(int(os.environ["WRITE"]))
