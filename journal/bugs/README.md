@@ -13,24 +13,24 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 | T10 | fixed, except for parts that 0.2.0 wrote |
 | J16 | fixed, except that an up-to-date copy that writes and backs up first is restored until the original has been refused |
 | X1, J3, V5 | fixed |
-| X21, X22 | fixed, also for [staging graphs](X21-staging-graph.md), except for [some sources that the guard does not follow](X21-replaced-or-rewritten.md) |
+| X21, X22 | fixed, also for [staging graphs](X21-staging-graph.md), except for [some sources that the guard does not follow](X21-last-finds.md) |
 | J5, J12, J13, J14, J15 | fixed, except for J13 in an argument that was cut: tried, and not adopted |
 | J29, O2, J79 | fixed |
-| J1, U8, U7, U9, J11, J17, J7, J18 | J1, U8, U7, U9, J11 and J17 are fixed. J7 is open for a stalled disk (tried, and failed) and for a new node whose disk is full (not tried). J18 is partly fixed. Each has an expected failure |
+| J1, U8, U7, U9, J11, J17, J7, J18 | J1, U8, U7, U9, J11 and J17 are fixed. J7 is open for a stalled disk: tried twice, and failed. J18 is partly fixed. Each has an expected failure |
 | J8, J10, J19, J20, and J6's loss | checked by reading: the arguments hold, and J19 was fixed already. J8's window is 1 s, not 20. J20's loss of tags and history is fixed |
 
 ## 2. An answer is wrong
 
 | bugs | state |
 | --- | --- |
-| U6, J6, J23, U4, T6, R5, S11 | fixed from format 16 on. Since J23's fix, a second recovery can count lower than the first |
+| U6, J6, J23, U4, T6, R5, S11 | fixed from format 16 on. Since J23's fix, a second recovery can count lower than the first; [no draw avoids that at today's odds](J23-copies-share-numbers.md) |
 | X2 | fixed for comparisons and `SERVICE`. Of the other deletes, some now get a 400, and some still delete too much. For a tag that is joined, aggregated or concatenated: tried, and undone, since that fix deleted data |
 | Q1, Z1, Z2, Q2, Q3 | fixed |
 | J21, J25, J26 | fixed, with the limits in their files. J25 only from format 16 on |
 | Q4, J22, J33 | Q4 and J33 are fixed. J22 is fixed unless the first page is costly to find; a fix for that was tried, and made `LIMIT 10` time out |
-| S3, S13, J28, V3, R9 | S3, V3 and R9 are fixed, and S13 but for JWTs and later tokens. J28's remainder is not reproduced |
+| S3, S13, J28, V3, R9 | S3, V3 and R9 are fixed, and S13 but for rules that are first seen after the purge. J28's remainder is not reproduced |
 | W4 to W7, W15, W16 | fixed |
-| J30 to J32, J100 | J30 and J32 are partly fixed; a further fix of J30 is undone, and one of J32's `--lenient` is left to try. J31 is fixed for a `SERVICE` that caps its rows, and open for other cuts and `LOAD`. J100 is not reproduced in eight runs, and its likeliest cause is fixed |
+| J30 to J32, J100 | J30 and J32 are partly fixed; a further fix of J30 is undone, and `--lenient` now refuses some of J32's texts. J31 is fixed for a `SERVICE` that caps its rows, and open for other cuts and `LOAD`. J100 is not reproduced in eight runs, and its likeliest cause is fixed |
 
 ## 3. A door is open, or erased text stays
 
@@ -49,7 +49,7 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 | bugs | state |
 | --- | --- |
 | R1, O3, R2 | fixed |
-| Y3 (J45), J69, J57 | J57 is fixed. Y3 is fixed on one machine: 450 nodes held on eight cores, 700 overloaded them, and 1,000 were not founded. J69 is partly fixed |
+| Y3 (J45), J69, J57 | J57 is fixed. Y3 is fixed on one machine: [1,000 nodes with TLS held on 24 cores](../runs/last-checks-of-format-16.md), at 4 queries a second. J69 is partly fixed |
 | Y1, Y2 | fixed |
 | V4, J61, J62 | V4 and J62 are fixed. J61 is fixed for plans, and open for the growth with each election |
 | T1 | fixed |
@@ -63,7 +63,7 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 | bugs | state |
 | --- | --- |
 | J65 to J68, J70 to J77 | J65: tried, and failed. Seeds 5005 and 2003 each ran once and failed, and 1003 was not run. J77 is partly fixed. The others are not begun |
-| T3, T11, Z10, Z9, Z4, T4, T8 | fixed, except for T4, which is not begun |
+| T3, T11, Z10, Z9, Z4, T4, T8 | fixed |
 | X6 to X9, Z5 to Z8, S10 | fixed, except for S10 in a form of over 16 KiB |
 | W8 to W14, W17 to W20 | fixed; W9 only partly |
 | J78, J80 to J82 | J78 is fixed, J82 mostly, and J81 partly. J80 is reproduced |
@@ -135,20 +135,34 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 | CI | [A test read the folder of a node that had not yet stopped](pause-returns-too-early.md). | fixed by reading |
 | the core | The refused revert of an idle commit unblocked earlier reverts. | fixed |
 | clients | [Pages over two `SERVICE`s' blank nodes lost rows](pages-of-remote-blank-nodes.md). A search after another predicate of its list found nothing. | fixed |
-| the fix of J31 | New: [`SILENT` hid a cap, and a clean-up deleted everything](silent-service-at-its-cap.md). The probe uses up a rate limit. An `ASK` over a capped answer gets a 400. | fixed; partly fixed; not begun |
+| the fix of J31 | New: [`SILENT` hid a cap, and a clean-up deleted everything](silent-service-at-its-cap.md). The probe uses up a rate limit. An `ASK` over a capped answer gets a 400. | fixed; fixed for updates that remove, unless the endpoint looks dead; three designs were weighed, and none built |
 | the fix of J43 | New: Qt programs and QGIS got a 403. | fixed |
-| the fix of J17 | Another node's full disk raised a zone's base. [A set-aside folder lost a load's files](set-aside-folder-needs-a-loads-files.md). | fixed, but not tried for shards that have split or moved since |
+| the fix of J17 | Another node's full disk raised a zone's base. [A set-aside folder lost a load's files](set-aside-folder-needs-a-loads-files.md). | fixed, also for shards that have moved since |
 | the fixes of the log's notes | New: a crash passed for a lost note, a voter was never rebuilt, a sound folder was refused, and [one full disk stopped reads](lone-copy-on-a-full-disk.md). | fixed |
 | the fixes of the log's notes | [A disk that was full since a recovery forgot what it showed](full-disk-since-a-recovery.md). [A torn segment on a full disk stops reads](torn-segment-on-a-full-disk.md). | fixed; not begun |
 | the fix for forked copies | New: a shared number hid a backup. Copies that finished at once went unseen. | that part is undone; fixed |
-| the second fixes of answers and backups | New: `SILENT` hid a 429 that the probe had caused, and a URL switched the guard of tags off. An idle copy's backup could win a race. | the first is fixed only for a 429 with `Retry-After`, the second by undoing, and the third is fixed. No independent test has tried these |
-| the second fixes of answers and backups | [Pages that are ordered by `BNODE(…)` miss rows](pages-ordered-by-new-blank-nodes.md). | not begun |
+| the second fixes of answers and backups | New: `SILENT` hid a 429 that the probe had caused, and a URL switched the guard of tags off. An idle copy's backup could win a race. | fixed; see the rows below |
+| the second fixes of answers and backups | [Pages that are ordered by `BNODE(…)` miss rows](pages-ordered-by-new-blank-nodes.md). | partly fixed |
 | the fourth fix of X21 | [New: three ways round the guard, and three needless 400s](X21-replaced-or-rewritten.md). Large graphs passed it. | fixed, except for two of the 400s |
-| the fifth fix of X21 | [New: a way round the guard, and five needless 400s. More spellings](X21-last-finds.md). | not begun |
+| the fifth fix of X21 | [New: a way round the guard, and five needless 400s. More spellings](X21-last-finds.md). | the new way is closed, and some of the spellings and 400s |
+| CI | [A test paused a node while its launcher ended](paused-node-hung-up.md). | the test is replaced, and that was checked independently |
+| the core | [A Raft snapshot dropped entries that a lagging zone needed](raft-snapshot-drops-a-zones-entries.md). | fixed from format 16 on, unless the disk is short |
+| the core | [A retired replica erased too early](J17-retired-replica-erases-early.md). [A moved shard lost a load's files, and aborted loads kept theirs](set-aside-folder-needs-a-loads-files.md). | fixed |
+| the core | [A voter out of inodes could not start](voter-out-of-inodes.md). | fixed, except for two nearby stops on full disks |
+| the fixes of the log's notes | [A roll-back from one full voter revived a refused write](lone-copy-on-a-full-disk.md). | fixed |
+| the operator's tools | [A copy that ended early](J16-copy-ends-before-its-note.md), or [had been restored into](J16-restored-copy-backs-up.md), made the latest backup. | fixed, except for restores by older commands or with an unknown outcome |
+| the operator's tools | [The last zone kept a damaged replica](last-zone-keeps-a-damaged-replica.md). [A new voter held a purge up for good](new-voter-holds-up-a-purge.md). | fixed; the first from format 16 on |
+| clients | [Pages over a `SERVICE`'s blank nodes differed between nodes](pages-of-remote-blank-nodes.md). [`DELETE WHERE` dropped an empty `GRAPH` block](delete-where-with-an-empty-graph-block.md). [A piece of a URL switched the guard of tags off](X2-piece-of-a-url.md). | fixed |
+| clients | [A 429 to the probe let a cut answer count as whole](J31-probe-gets-a-429.md). | fixed for updates that remove, from format 16 on |
+| clients | [A first page of few subjects does not fit the later ones](J22-first-page-of-few-subjects.md). | tried, and failed |
+| the sixth fix of X21 | [New: three ways round the guard, a slow guard, and needless 400s](X21-last-finds.md). | fixed or taken back, except for some 400s |
+| the fix of `SERVICE SILENT` | [A failed TLS handshake counted as a dead host. New: 400s for a dead host, and for removals of nothing](silent-service-at-its-cap.md). | fixed, except for the last |
+| the fixes of T4, S13 and J16 | New: a repeated restore lost its bands, a JWT's read kept bands out, and restored marks showed hidden commits. Two more ways for a copy to make the latest backup. | fixed |
 
 ## Leads
 
-- **bd6add68, aea282f3 and 8b96aa3f were only read by their tester.** After a split, a set-aside folder may still lose a load's files. A report that is 5 s old may let a base rise. One silent replica may block a full disk's relief, and ended loads may pile up.
+- **By reading:** a report that is 5 s old may let a base rise. One silent replica delays a full disk's relief. A waiting retired replica may keep later loads' files. A briefly full disk drops replaced segments even when the other zones are gone.
+- **By reading:** `recover --zone` ignores a set-aside voter's doubted entries. After a recovery without a log, erased ids might be used again and mislabel `hexad log`. A quota may stop a voter as a lack of inodes did.
 - **By reading:** a stranger who joined in format 15 is handed the key at the upgrade. A restore carries no idempotency keys. A slow body whose key was just refused gets a 504.
 - A slow download still gets purged text after `hexad purge` has returned. After a purge, a node with an empty disk answers 503 while it copies.
 - Joins with Virtuoso differ where it respells `true` or `7.25e0`.

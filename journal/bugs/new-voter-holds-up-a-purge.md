@@ -7,4 +7,4 @@
 - **Test.** history: `it_ends_although_nodes_get_their_first_vote_during_its_last_step`.
 - **Cost.** After a cluster's first purge, each node reads its log's status from memory twice a second.
 - **A flaky test on the way.** `a_node_that_was_away_answers_no_query_until_it_has_purged_itself` once lost the node that it had just paused. It ran `cluster up` in a thread, and the kernel sends SIGHUP to a stopped process group whose parent exits.
-  That is the likely cause, since the run's logs were not kept. It now lets the launcher end first, and still fails on 1e4bca27.
+  [That was confirmed later](paused-node-hung-up.md). With the launcher ended first, it still failed on 1e4bca27.
