@@ -16,4 +16,7 @@ Found by: the independent test of the operator's tools.
 
 **What remains.** In format 15 no status can say this, so nothing is checked. The check does not read the commit log's files, which have a scrub of their own. Two zones that stay are not checked, since each repairs the other.
 
+Its independent test showed both costs, with the scripts `alone/last-zone-*.py`. A damaged log stops the last voter at its next start, and a recovery kept all 120 writes. A restart in the second or two after the others' votes have gone paused writes for 34 s in place of 4, while 10 MB were read at 300 kB/s.
+Skipping the check once those votes are gone would end that pause. It was not done, since leaving zones that never had a vote would then go unchecked.
+
 **Tests.** replicas: `damage_that_the_scrub_has_not_reached_is_repaired_before_the_other_zones_leave` and `writes_go_on_while_the_zone_that_stays_alone_reads_its_files`. node: `no_zone_begins_to_leave_until_the_last_has_checked_its_replicas`, whose form `…_in_format_15` is expected to fail. The finder's script showed the bug before, and holds now.

@@ -13,7 +13,7 @@ A recovery gave none of the 20. Had the node stayed down, it would have given al
 A recovery already joins intact entries from damaged logs. It now also does so for those that end before a gap.
 
 The first fix left the index out of the names. Its independent test killed a voter between the renames and the writing of the snapshot: the next start compared the base with the old snapshot, and removed them.
-`tests/known_bugs/alone/voter-killed-in-a-raft-snapshot.py` shows that. It is not in CI, since 2 of 8 runs on overloaded cores could not set the case up; the other 6 held. Two simulated forms of it held without the fix, a third did not get through its set-up, and none was kept.
+`tests/known_bugs/alone/voter-killed-in-a-raft-snapshot.py` shows that. It is weak, and not in CI: 2 of 8 runs could not set the case up, and a second independent test saw it catch the unfixed build in only 1 of 4. With the fix, all 12 runs that were set up held. Two simulated forms of it held without the fix, a third did not get through its set-up, and none was kept.
 
 **Cost.** The room of the old log, until the zone has copied its shards. A voter that is short of disk drops them as before, since it must be able to catch up. Two other whole zones had synced those writes.
 

@@ -27,8 +27,9 @@
 
 - **Found by** the independent test of that fix. With a certificate that was not trusted, a joined delete still hit every row. And beside a host that answered no packet, a sound delete got a 400.
 - **Cause.** The HTTP client counts a failed handshake as a failure to connect. And it gave up on a silent host after 30 s, where the `HEAD` had 10.
-- **Fix.** Only the errors of a look-up and of TCP count. The `HEAD` has a client whose sockets give up after 10 s without a packet, and 30 s in all.
+- **Fix.** Only the errors of a look-up and of TCP count.
+- **Tried, and undone:** calling a host dead after 10 s without a packet. Its independent test filled a live endpoint's listen queue, and the delete hit every row (`alone/silent-service-with-a-full-queue.py`). A client cannot tell the two apart, and a 400 is the lesser harm.
 - **Not chosen.** A bare TCP connection would go round `https_proxy`. The client's own limit on connecting covers the handshake too, so a busy endpoint would pass for a dead one.
-- **Tests.** federation: `an_endpoint_that_fails_in_the_handshake_of_tls_is_not_out_of_reach`, and `fixed/silent-service-on-a-dead-host.py`.
-- **Cost.** A firewall that enforces a quota by dropping packets now looks like a dead host, as one that refuses them did. A dead host with three addresses or more can still get the 400.
+- **Tests.** federation: `an_endpoint_that_fails_in_the_handshake_of_tls_is_not_out_of_reach`, and `silent-service-on-a-dead-host.py`, which is expected to fail.
+- **Cost.** A firewall that enforces a quota by refusing connections looks like a dead host. A dead host that drops packets gets the 400.
 - **Also found, and left.** The 400 goes by what an update asks to remove, so it also meets a `DROP SILENT` of a missing graph, a delete of an absent triple, or an upsert that changes nothing. Those can be sent apart. `idle-removal-beside-a-silent-service.py` shows them, and is expected to fail.

@@ -32,11 +32,8 @@ const MAX_ROWS: HeaderName = HeaderName::from_static("x-sparql-maxrows");
 /// How often, and for how long each time, a request waits for an endpoint's limit on the rate of requests.
 const RATE_WAITS_MAX: usize = 2;
 const RATE_WAIT_SECONDS_MAX: u64 = 5;
-/// An address that answers no packet for this long is down.
-#[cfg(target_os = "linux")]
-const PACKET_WAIT: Duration = Duration::from_secs(10);
 /// An endpoint that is silent for this long may only be busy.
-const REACH_WAIT: Duration = Duration::from_secs(30);
+const REACH_WAIT: Duration = Duration::from_secs(10);
 
 pub struct Endpoints {
     env: Env,
@@ -45,8 +42,6 @@ pub struct Endpoints {
     pooling_client: OnceLock<reqwest::Result<Client>>,
     /// Opens a connection for each request.
     reconnecting_client: OnceLock<reqwest::Result<Client>>,
-    /// Likewise, and soon gives up on a dead host.
-    impatient_client: OnceLock<reqwest::Result<Client>>,
 }
 
 impl Endpoints {
@@ -56,7 +51,6 @@ impl Endpoints {
             allowed,
             pooling_client: OnceLock::new(),
             reconnecting_client: OnceLock::new(),
-            impatient_client: OnceLock::new(),
         }
     }
 
@@ -177,27 +171,22 @@ impl Federation for Endpoints {
 
     fn is_out_of_reach<'a>(&'a self, endpoint: &'a str) -> BoxFuture<'a, bool> {
         Box::pin(async move {
-            let Some(url) = self.allowed.admit_endpoint(endpoint) else { return true };
-            let build = || {
-                let builder = self.builder().pool_max_idle_per_host(0);
-                #[cfg(target_os = "linux")]
-                let builder = builder.tcp_user_timeout(PACKET_WAIT);
-                builder.build()
+            let (Some(url), Ok(client)) = (self.allowed.admit_endpoint(endpoint), self.reconnecting_client())
+            else {
+                return true;
             };
-            let Ok(client) = self.impatient_client.get_or_init(build) else { return false };
             let outcome = tokio::time::timeout(REACH_WAIT, client.head(url).send()).await;
             matches!(outcome, Ok(Err(error)) if got_no_connection(&error) || error.is_builder())
         })
     }
 }
 
-/// Unlike `is_connect`, it is false if the handshake of TLS has failed.
+/// Unlike `is_connect`, it is false if the handshake of TLS has failed, or nothing has answered, as at a full listen queue.
 fn got_no_connection(error: &reqwest::Error) -> bool {
-    use io::ErrorKind::{ConnectionRefused, HostUnreachable, NetworkUnreachable, TimedOut};
+    use io::ErrorKind::{ConnectionRefused, HostUnreachable, NetworkUnreachable};
     let mut kinds = causes(error).filter_map(|cause| cause.downcast_ref().map(io::Error::kind));
     error.is_connect()
-        && kinds
-            .any(|kind| matches!(kind, ConnectionRefused | HostUnreachable | NetworkUnreachable | TimedOut))
+        && kinds.any(|kind| matches!(kind, ConnectionRefused | HostUnreachable | NetworkUnreachable))
 }
 
 /// Whether an endpoint says that a graph which it has constructed may lack triples. Its limit counts solutions, which a
