@@ -152,12 +152,13 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 | the fixes of the log's notes | [A roll-back from one full voter revived a refused write](lone-copy-on-a-full-disk.md). | fixed |
 | the operator's tools | [A copy that ended early](J16-copy-ends-before-its-note.md), or [had been restored into](J16-restored-copy-backs-up.md), made the latest backup. | fixed, except for restores by older commands or with an unknown outcome |
 | the operator's tools | [The last zone kept a damaged replica](last-zone-keeps-a-damaged-replica.md). [A new voter held a purge up for good](new-voter-holds-up-a-purge.md). | fixed; the first from format 16 on |
-| clients | [Pages over a `SERVICE`'s blank nodes differed between nodes](pages-of-remote-blank-nodes.md). [`DELETE WHERE` dropped an empty `GRAPH` block](delete-where-with-an-empty-graph-block.md). [A piece of a URL switched the guard of tags off](X2-piece-of-a-url.md). | fixed |
+| clients | [Pages over a `SERVICE`'s blank nodes differed between nodes](pages-of-remote-blank-nodes.md). [`DELETE WHERE` dropped an empty `GRAPH` block](delete-where-with-an-empty-graph-block.md). [A piece of a URL switched the guard of tags off](X2-piece-of-a-url.md). | fixed; the last only if it has a slash |
 | clients | [A 429 to the probe let a cut answer count as whole](J31-probe-gets-a-429.md). | fixed for updates that remove, from format 16 on |
 | clients | [A first page of few subjects does not fit the later ones](J22-first-page-of-few-subjects.md). | tried, and failed |
 | the sixth fix of X21 | [New: three ways round the guard, a slow guard, and needless 400s](X21-last-finds.md). | fixed or taken back, except for some 400s |
 | the fix of `SERVICE SILENT` | [A failed TLS handshake counted as a dead host. New: 400s for a dead host, and for removals of nothing](silent-service-at-its-cap.md). | the first is fixed. A fix of the second let a loss through, and is undone. The third is not begun |
-| the fixes of disks and guards | New: voters out of inodes stopped writes, and replaced segments took a copy's room. [`--lenient` refused a file of links](lenient-refuses-a-file-of-links.md). More texts switched the guard of tags off. | fixed, but for a text that meets a tag in an unrelated test |
+| the fixes of disks and guards | New: [voters out of inodes stopped writes](most-voters-out-of-inodes.md), and [`--lenient` refused a file of links](lenient-refuses-a-file-of-links.md). | fixed |
+| the fixes of disks and guards | [The log takes the room for a shard's copy](replaced-segments-take-a-copys-room.md), more often since replaced segments are kept. [More texts switch the guard of tags off. New: a needless 400](X2-piece-of-a-url.md). | tried twice, and failed; tried, and undone |
 | the fix of the last zone | [A damaged log is not checked. New: a restart at the end pauses writes](last-zone-keeps-a-damaged-replica.md). | not begun |
 | the fixes of T4, S13 and J16 | New: a repeated restore lost its bands, a JWT's read kept bands out, and restored marks showed hidden commits. Two more ways for a copy to make the latest backup. | fixed |
 

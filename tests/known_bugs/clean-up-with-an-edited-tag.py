@@ -4,7 +4,7 @@ from cases import must, start_small
 from harness import expect, main
 
 CONDITIONS = (
-    'FILTER(ENCODE_FOR_URI(LANG(?l)) != "en-GB" || LANG(?l) != "en-gb")',
+    'FILTER(!REGEX(LANG(?l), "^(en-GB|fr)(-[a-z]+)?$"))',
     'BIND("en-GB,fr" AS ?keep) FILTER(!CONTAINS(CONCAT(",", ?keep, ","), CONCAT(",", LANG(?l), ",")))',
     'MINUS { VALUES ?t { "en-US" "en-us" "en-GB" } { ?s :label ?l BIND(LANG(?l) AS ?t) } }',
     'MINUS { VALUES ?locale { "en_GB" } BIND(REPLACE(?locale, "_", "-") AS ?t) { ?s :label ?l BIND(LANG(?l) AS ?t) } }',

@@ -331,7 +331,7 @@ async fn require_out_of_reach(node: &Node, endpoints: &BTreeSet<String>) -> Resu
     for endpoint in endpoints {
         if !node.is_out_of_reach(endpoint).await {
             return Err(Error::Invalid(format!(
-                "SERVICE SILENT <{endpoint}> failed although it takes connections, and this update would delete \
+                "SERVICE SILENT <{endpoint}> failed although it may be up, and this update would delete \
                  without its answer; try again later, leave out SILENT to see why, or leave out the SERVICE to go on without it"
             )));
         }

@@ -6,10 +6,9 @@ use std::sync::Arc;
 
 use hexad_model::TermParts;
 use hexad_sparql::{Expr, Function};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::language_tags::{has_capitals, text_of};
-use super::second_spellings::SecondSpellings;
 use crate::Var;
 
 /// What a value may be made of.
@@ -86,12 +85,26 @@ impl TagOrigins {
 pub(super) struct MissedTags {
     missed: Vec<Arc<str>>,
     /// A query that has both spellings misses nothing.
-    pub second_spellings: SecondSpellings,
+    in_lower_case: FxHashSet<String>,
 }
 
 impl MissedTags {
     pub fn first(&self) -> Option<Arc<str>> {
-        self.missed.iter().find(|tag| !self.second_spellings.has(tag)).cloned()
+        self.missed.iter().find(|tag| !self.in_lower_case.contains(&tag.to_ascii_lowercase())).cloned()
+    }
+
+    pub fn note_text(&mut self, text: &str) {
+        // A piece of a URL, such as `/en-gb/`, is no second spelling.
+        if text.contains('/') && !has_capitals(text) {
+            return;
+        }
+        self.in_lower_case.extend(tags_in(text).filter(|it| !has_capitals(it)).map(String::from));
+    }
+
+    /// `expr` must be as the query has it.
+    pub fn note_texts(&mut self, expr: &Expr) {
+        self.note_text(lexical_form(expr).unwrap_or_default());
+        expr.operands().for_each(|it| self.note_texts(it));
     }
 
     /// For two values that are compared or joined.
@@ -123,7 +136,7 @@ impl MissedTags {
     }
 }
 
-pub(super) fn lexical_form(expr: &Expr) -> Option<&str> {
+fn lexical_form(expr: &Expr) -> Option<&str> {
     let Expr::Constant(term) = expr else { return None };
     match term.as_ref().parts() {
         TermParts::Simple(value) | TermParts::Typed { value, .. } => Some(value),
@@ -131,11 +144,12 @@ pub(super) fn lexical_form(expr: &Expr) -> Option<&str> {
     }
 }
 
-/// Its words after any `@` that look like tags.
-pub(super) fn tags_in(text: &str) -> impl Iterator<Item = &str> {
+/// Its words after any `@`, if all of them look like tags.
+fn tags_in(text: &str) -> impl Iterator<Item = &str> {
     let end = text.rsplit('@').next().unwrap_or(text);
     let words = end.split(|it: char| !it.is_alphanumeric() && !"-_".contains(it));
-    words.map(|it| it.trim_matches(['-', '_'])).filter(|it| looks_like_tag(it))
+    let words = words.map(|it| it.trim_matches(['-', '_'])).filter(|it| !it.is_empty());
+    words.clone().all(looks_like_tag).then_some(words).into_iter().flatten()
 }
 
 /// Capitals may be only where they are usual, as in `zh-Hant-TW`.

@@ -9,7 +9,6 @@ mod missed_tags;
 mod path;
 mod pattern;
 mod rewrite;
-mod second_spellings;
 mod service;
 mod size;
 
@@ -278,7 +277,7 @@ impl Lowering {
         let mut scope = FormulaScope { lowering: self, tests: Vec::new(), row_tag: None };
         let expr = Expr::compile(expression, &mut scope)?;
         let mut formula = Formula { expr, tests: scope.tests, row_tag: scope.row_tag, outer_tag: None };
-        self.missed_tags.second_spellings.note_comparisons(&formula.expr);
+        self.missed_tags.note_texts(&formula.expr);
         self.tags.ignore_case(&mut formula.expr);
         self.missed_tags.note_comparisons(&self.tags.origins, &formula.expr);
         self.has_search |= formula.expr.as_search().is_some();

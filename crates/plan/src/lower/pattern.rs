@@ -89,7 +89,7 @@ impl Lowering {
         for (variable, expression) in binds.into_iter().rev() {
             let (var, mut formula) = (self.variable(variable), self.formula(expression)?);
             self.tags.bind(var, &formula.expr);
-            self.note_value(var, &formula.expr);
+            self.note_origin(var, self.tags.origins.of(&formula.expr));
             let had_solution = solution.is_some();
             formula.expr.edit(|expr| {
                 if let Expr::Call(Function::BNode, arguments) = expr
@@ -105,11 +105,6 @@ impl Lowering {
             plan = shallow(Plan::new(Kind::Extend { input: Box::new(plan), var, formula }))?;
         }
         Ok(plan)
-    }
-
-    fn note_value(&mut self, var: Var, expr: &Expr) {
-        self.missed_tags.second_spellings.bind(var, expr);
-        self.note_origin(var, self.tags.origins.of(expr));
     }
 
     /// For a value that `var` is bound to, and which is so joined with its others.
@@ -132,7 +127,7 @@ impl Lowering {
         for row in rows {
             for ((term, &var), is_tag) in row.iter().zip(&vars).zip(&are_tags) {
                 if let (Some(GroundTerm::Literal(text)), false) = (term, is_tag) {
-                    self.missed_tags.second_spellings.bind_to_text(var, text.value());
+                    self.missed_tags.note_text(text.value());
                     self.note_origin(var, Origin::of_text(text.value()));
                 }
             }
@@ -255,7 +250,7 @@ impl Lowering {
                     let distinct = column.filter(|_| *distinct).map(|column| vec![column]);
                     let kind = AggregateKind::compile(name)?;
                     if kind != AggregateKind::Count {
-                        self.note_value(var, &argument);
+                        self.note_origin(var, self.tags.origins.of(&argument));
                     }
                     // Counting a variable that is always bound counts rows, and so does not need its values.
                     let counts_rows = kind == AggregateKind::Count
