@@ -41,6 +41,24 @@ Twelve rows of `missing_sources.txt` went back to the expected failures, each wi
 Against the build before 5bab409d, none of the test's 17,000 generated updates goes from a 400 to a 204, and none of the 8,500 without a missing source changes its status.
 28 with a missing source go from a 204 to a 400, as do 9 of 57 written by hand. Some of those 400s are needless, and `X21-empty-sources-taken-for-missing.py` has three of them.
 
+## The second independent test
+
+It found these regressions in what was kept (91525903).
+
+| how it showed | cause | mend |
+| --- | --- | --- |
+| `GRAPH ?x { SELECT * { ?s ?p ?o } }` was taken for neither a copy nor a clear, so a missing source emptied graphs. | A subquery hid the variable of a `GRAPH` around it. | It hides only that of a `GRAPH` within it. |
+| So it did after a clear that also inserts into a graph whose name is a literal. | The whole solution was dropped. | Only that name is. |
+| 200 failed `LOAD`s before 300 operations that read `GRAPH ?x` took 19 s instead of 0.1 s, and got a 422. | Each operation asked again whether each graph is for staging, and each query joined the commit's reads. | The answers are remembered. |
+
+The tests are five rows of `missing_sources.txt` and `fixed/X21-many-failed-loads.py`. The mends cost nothing.
+
+These regressions stay, since each would take a new rule with no time to test it. None was attempted.
+
+- **Losses,** in `X21-sources-that-are-not-followed.py`: a `VALUES` or `BIND` for a variable of an earlier `OPTIONAL`, `BIND`, subquery or enclosing `GRAPH`, and a filter that picks the cleared graph from `USING NAMED`. Such a `VALUES` can also select triples, which was the first row of this file.
+- **Needless 400s** beside a failed `LOAD`, in `X21-empty-sources-taken-for-missing.py`: any `NOT EXISTS` within its graph counts as sparing, and a report that ends empty is doubted if it reads that graph or any `GRAPH ?g`. With a spooled insert, a sparing delete is refused even if it deletes nothing; that has no case of its own.
+- **Time,** with no test: 1,000 operations with `VALUES ?x { … } GRAPH ?x { ?s ?p ?o }` take 1.2 to 4 times as long. A filtered product of three `VALUES` of 250 rows beside an empty source takes 8 s instead of 0.03 s.
+
 ## Open
 
 | expected failure | what | why |

@@ -18,6 +18,14 @@ UPDATES = [
     { ?s :p ?o FILTER(?o < 0) } }""",
     """LOAD SILENT :missing INTO GRAPH :b ; WITH :g DELETE { :s :p 1 } INSERT { :s :p "failed" } WHERE { FILTER
     NOT EXISTS { GRAPH :b { ?s ?p ?o } } }""",
+    """LOAD SILENT :missing INTO GRAPH :b ; DELETE { GRAPH :g { ?s :p ?o } } WHERE { GRAPH :g { ?s :p ?o } GRAPH :b
+    { ?s :gone true FILTER NOT EXISTS { ?s :pinned true } } } ; DELETE DATA { GRAPH :g { :s :p 1 } }""",
+    """LOAD SILENT :missing INTO GRAPH :b ; WITH :g DELETE { ?s :p ?o } INSERT { ?s :q ?o ; :label ?l } WHERE { ?s :p ?o
+    OPTIONAL { GRAPH :b { ?s :label ?l FILTER NOT EXISTS { ?s :deprecated true } } } }""",
+    """LOAD SILENT :missing INTO GRAPH :b ; CLEAR GRAPH :g ; INSERT { GRAPH :g { ?s :bad ?o ; :label ?l } } WHERE {
+    GRAPH :a { ?s :p ?o FILTER(?o < 0) } OPTIONAL { GRAPH :b { ?s :label ?l } } }""",
+    """LOAD SILENT :missing INTO GRAPH :b ; CLEAR GRAPH :g ; INSERT { GRAPH :g { ?s :bad ?o } } WHERE { VALUES ?x { :a }
+    GRAPH ?x { ?s :p ?o FILTER(?o < 0) } }""",
 ]
 
 

@@ -8,6 +8,11 @@ REFILL = "CLEAR GRAPH :g; " + FILL
 SPELLINGS = {
     "a condition": REFILL + "WHERE { GRAPH :a { :s :p 0 } GRAPH :typo { ?s ?p ?o } }",
     "an EXISTS": REFILL + "WHERE { GRAPH :typo { ?s ?p ?o } FILTER EXISTS { GRAPH :a { :s :p 0 } } }",
+    "a late VALUES": REFILL + "WHERE { GRAPH :typo { ?s ?p ?o } OPTIONAL { GRAPH :a { ?d :p ?l } } VALUES ?d { :s } }",
+    "a late BIND": REFILL + "WHERE { GRAPH ?x { ?s ?p ?o BIND(:typo AS ?x) } }",
+    "a namesake": REFILL + "WHERE { { SELECT ?s ?p ?o { VALUES ?x { :typo } GRAPH ?x { ?s ?p ?o } } } BIND(1 AS ?x) }",
+    "a computed value": REFILL + "WHERE { GRAPH :typo { ?s ?p ?o } BIND(isLiteral(?o) AS ?l) VALUES ?l { true } }",
+    "itself, by a filter": REFILL + "USING NAMED :g WHERE { GRAPH ?x { ?s ?p ?o } FILTER(?x IN (:g)) }",
     "a LOAD without INTO": "ADD :a TO :stage; LOAD SILENT :typo; MOVE :stage TO :g",
     "such a LOAD first": "LOAD SILENT :typo; ADD :a TO :stage; MOVE :stage TO :g",
     "a stored name": REFILL + "WHERE { GRAPH :a { :s :p ?v } BIND(IRI(CONCAT(STR(:v), STR(?v))) AS ?x) GRAPH ?x { ?s ?p ?o } }",

@@ -42,6 +42,8 @@ pub(super) struct Trail {
     checked: FxHashSet<GraphName>,
     /// The destinations of the failed `LOAD`s that followed a clear of all graphs, or all named ones.
     failed_after_clear: FxHashMap<GraphName, NamedNode>,
+    /// Whether a graph is a staging graph, once that has been asked after the last operation.
+    staging: FxHashMap<GraphName, bool>,
 }
 
 /// One operation, which reads its sources, then clears, and then fills.
@@ -485,8 +487,13 @@ async fn is_staging(
     changes: &mut Changes,
     seen: &mut Seen,
 ) -> Result<bool> {
-    Ok(is_cleared(request, graph, changes, seen)
-        || !may_have_had_triples(node, request, graph, changes, seen).await?)
+    if let Some(&known) = seen.trail.staging.get(graph) {
+        return Ok(known);
+    }
+    let is_staging = is_cleared(request, graph, changes, seen)
+        || !may_have_had_triples(node, request, graph, changes, seen).await?;
+    seen.trail.staging.insert(graph.clone(), is_staging);
+    Ok(is_staging)
 }
 
 /// Whether an operation has removed all of `graph`, whatever it held.

@@ -97,7 +97,7 @@ impl<'a> WholeGraphs<'a> {
             };
             let chosen = source.filter(|_| whole.is_graph_chosen);
             for batch in solutions.batches() {
-                let rows = (0..batch.rows).filter_map(|row| names_of(wanted.iter().zip(batch.row(row))));
+                let rows = (0..batch.rows).map(|row| names_of(wanted.iter().zip(batch.row(row))));
                 let rows = rows.map(|names| Named { whole: whole.clone(), names });
                 patterns.extend(rows.filter(|named| chosen.is_none_or(|it| named.value_of(it).is_some())));
             }
@@ -200,15 +200,13 @@ impl Named<'_> {
     }
 }
 
-/// `None` if a value is no IRI.
+/// The values that are IRIs.
 fn names_of<'a>(
     row: impl Iterator<Item = (&'a Variable, Option<TermRef<'a>>)>,
-) -> Option<Vec<(Variable, NamedNode)>> {
-    let names = row.filter_map(|(variable, term)| {
-        term.map(|term| match term.parts() {
-            TermParts::Iri(iri) => Some((variable.clone(), NamedNode::new_unchecked(iri))),
-            _ => None,
-        })
+) -> Vec<(Variable, NamedNode)> {
+    let names = row.filter_map(|(variable, term)| match term?.parts() {
+        TermParts::Iri(iri) => Some((variable.clone(), NamedNode::new_unchecked(iri))),
+        _ => None,
     });
     names.collect()
 }

@@ -80,7 +80,7 @@ pub(super) fn wholes_of<'a>(
         | GraphPattern::Distinct { inner }
         | GraphPattern::Reduced { inner } => within(inner).collect(),
         GraphPattern::Project { inner, variables } => {
-            within(inner).filter_map(|whole| whole.projected(variables)).collect()
+            within(inner).filter_map(|whole| whole.projected(variables, scope)).collect()
         }
         GraphPattern::Minus { left, right } => {
             within(left).filter_map(|whole| whole.without(right, scope)).collect()
@@ -188,11 +188,14 @@ impl<'a> Whole<'a> {
         Some(self)
     }
 
-    fn projected(mut self, shown: &'a [Variable]) -> Option<Self> {
+    fn projected(mut self, shown: &'a [Variable], around: Scope<'a>) -> Option<Self> {
+        // A subquery cannot hide the variable of a `GRAPH` around it, but may have a namesake.
+        let is_outer = self.scope.zip(around).is_some_and(|(own, around)| std::ptr::eq(own, around))
+            && !self.is_graph_chosen;
         self.varying.retain(|it| shown.contains(it));
         if let Some(graph) = variable_of(self.scope).filter(|it| self.is_graph_hidden || !shown.contains(it))
         {
-            self.is_graph_hidden = true;
+            self.is_graph_hidden |= !is_outer;
             self.varying.insert(graph);
         }
         self.rest.push(Part::Project(shown));
