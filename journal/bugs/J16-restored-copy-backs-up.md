@@ -14,3 +14,4 @@
 - **Fix.** A second note names the restore's commit, and the cluster must have that. The first stays for older commands.
 - **Test.** `fixed/J16-copy-backs-up-after-the-originals-restore.py`.
 - **What is left.** A restore by an older command, or with an unknown outcome, names no commit. If it is the only one since the latest backup, the id decides as before. If it follows one that did, its cluster needs a new place.
+- **Also left,** from the independent test of this fix: an old image that is restored with `--at` counts past that backup, not past the latest, so its own place can refuse it (`alone/J16-old-image-restored-with-at.py`). Taking the note's commit as proof enough should mend that, and was not tried.

@@ -156,9 +156,11 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 | clients | [A 429 to the probe let a cut answer count as whole](J31-probe-gets-a-429.md). | fixed for updates that remove, from format 16 on |
 | clients | [A first page of few subjects does not fit the later ones](J22-first-page-of-few-subjects.md). | tried, and failed |
 | the sixth fix of X21 | [New: three ways round the guard, a slow guard, and needless 400s](X21-last-finds.md). | fixed or taken back, except for some 400s |
+| the seventh fix of X21 | [New: more ways round the guard, a slow guard beside many failed loads, and needless 400s](X21-last-finds.md). | the commonest way and the slowness are fixed. A late `VALUES` or `BIND`, a filter over `USING NAMED`, and the 400s are not begun |
 | the fix of `SERVICE SILENT` | [A failed TLS handshake counted as a dead host. New: 400s for a dead host, and for removals of nothing](silent-service-at-its-cap.md). | the first is fixed. A fix of the second let a loss through, and is undone. The third is not begun |
 | the fixes of disks and guards | New: [voters out of inodes stopped writes](most-voters-out-of-inodes.md), and [`--lenient` refused a file of links](lenient-refuses-a-file-of-links.md). | fixed |
 | the fixes of disks and guards | [The log takes the room for a shard's copy](replaced-segments-take-a-copys-room.md), more often since replaced segments are kept. [More texts switch the guard of tags off. New: a needless 400](X2-piece-of-a-url.md). | tried twice, and failed; tried, and undone |
+| the second fixes of S13 and J16 | [A JWT that read before the first named graph misses commits](S13-purge-empties-a-tokens-log.md). [An old image is refused after `restore --at`](J16-restored-copy-backs-up.md). | not begun |
 | the fix of the last zone | [A damaged log is not checked. New: a restart at the end pauses writes](last-zone-keeps-a-damaged-replica.md). | not begun |
 | the fixes of T4, S13 and J16 | New: a repeated restore lost its bands, a JWT's read kept bands out, and restored marks showed hidden commits. Two more ways for a copy to make the latest backup. | fixed |
 

@@ -61,4 +61,6 @@ With a provider, each batch of a purge reads the whole list of commits, and make
 
 **Test.** `fixed/S13-restored-marks-fit-hidden-graphs.py`.
 
-**Cost.** If a recovery rolls a restore back, the marks from before it no longer count.
+**Cost.** If a recovery rolls a restore back, the marks from before it no longer count. Nor do those that the builds from cceae6f9 until this fix stored, none of which was released.
+
+The independent test of this fix showed the latter, and the gap before the first named graph: `alone/S13-jwt-before-the-first-named-graph.py`.

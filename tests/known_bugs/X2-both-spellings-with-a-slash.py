@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """An update with both spellings of a tag is sound, and must pass the guard. CONTROL=1 has a comma for the slash."""
 import os
+
 from cases import must, start_small
 from harness import expect, main
 

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """A piece of a URL without a slash must not switch the guard of language tags off. CONTROL=1 has "/en-gb/"."""
 import os
+
 from cases import must, start_small
 from harness import expect, main
 
