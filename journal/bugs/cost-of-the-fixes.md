@@ -62,3 +62,19 @@ The same method, in one series on a quiet host.
 
 The median query is 0.5 ms slower, the median write 1.6 ms and write p99 2.6 ms. For these three, every run after is worse than every run before. For query p99 and CPU the ranges overlap, though CPU rose in each pair. Every run kept up and met all limits.
 The cost reads lower than at 56b41e4a (+25% and +18% for the median query and write), but about two thirds of that difference comes from slower runs before, and the runs after overlap on both figures, so it shows no gain. These are three short runs each on a small graph. Which fix causes the cost was not measured.
+
+## 1e4bca27 (before) against dabc5c31 (after)
+
+The same method, rebuilt from its description above, in one series on a quiet host. Each commit's own binary was its client.
+
+| run | query p50 | query p99 | write p50 | write p99 | CPU per query | errors | checked / wrong | host wait |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before 1 | 3.61 | 33.6 | 16.38 | 36.8 | 12.63 | 0 | 545 / 0 | 0.10 |
+| after 1 | 4.29 | 33.8 | 18.36 | 39.1 | 13.90 | 0 | 544 / 0 | 0.12 |
+| before 2 | 3.83 | 33.7 | 17.07 | 37.1 | 13.42 | 0 | 567 / 0 | 0.11 |
+| after 2 | 4.45 | 32.4 | 19.32 | 40.1 | 13.79 | 0 | 561 / 0 | 0.11 |
+| before 3 | 3.68 | 32.2 | 16.53 | 37.7 | 13.30 | 0 | 541 / 0 | 0.10 |
+| after 3 | 4.17 | 32.4 | 17.63 | 37.1 | 13.39 | 0 | 549 / 0 | 0.06 |
+| change of median | +17% | -4% | +11% | +5% | +4% | | | |
+
+The median query is 0.6 ms slower and the median write 1.8 ms, and for those every run after is worse than every run before. The other ranges overlap. It is another series than the last, so it shows no change since 66c7dde7.
