@@ -161,6 +161,8 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 | the fixes of disks and guards | New: [voters out of inodes stopped writes](most-voters-out-of-inodes.md), and [`--lenient` refused a file of links](lenient-refuses-a-file-of-links.md). | fixed |
 | the fixes of disks and guards | [The log takes the room for a shard's copy](replaced-segments-take-a-copys-room.md), more often since replaced segments are kept. [More texts switch the guard of tags off. New: a needless 400](X2-piece-of-a-url.md). | tried twice, and failed; tried, and undone |
 | the second fixes of S13 and J16 | [A JWT that read before the first named graph misses commits](S13-purge-empties-a-tokens-log.md). [An old image is refused after `restore --at`](J16-restored-copy-backs-up.md). | not begun |
+| the last fixes | New: [voters that had lacked inodes could not start again](most-voters-out-of-inodes.md). | fixed by undoing a line, which no independent test has tried |
+| the last fixes | [A dead proxy makes a `SERVICE` look down](silent-service-at-its-cap.md). [An idle `DELETE` passes for a clear](X21-last-finds.md). | not begun |
 | the fix of the last zone | [A damaged log is not checked. New: a restart at the end pauses writes](last-zone-keeps-a-damaged-replica.md). | not begun |
 | the fixes of T4, S13 and J16 | New: a repeated restore lost its bands, a JWT's read kept bands out, and restored marks showed hidden commits. Two more ways for a copy to make the latest backup. | fixed |
 

@@ -66,3 +66,5 @@ These regressions stay, since each would take a new rule with no time to test it
 | `X21-sources-that-are-not-followed.py` | a stored name or condition, a `LOAD` without `INTO`, a `LIMIT`, a selective delete first, more than 256 sources | A catalogue may list empty graphs, and a queue may rightly run empty: the text and the state are those of sound updates. The bound keeps the guard's queries few. |
 | `X21-staging-through-variables.py` | a variable for the destination, half a release that is read through a variable, and a list of deletions | The graph does not end empty, or is not cleared. Refusing every loss there would refuse optional labels. |
 | `X21-empty-sources-taken-for-missing.py`, `rewrite-after-an-empty-inbox.py` | needless 400s | Each has a twin among the accidents, and the loss is worse. |
+
+The independent test of the last mend found one more way round, which 0.2.0 has too. A `FILTER` on `?x` inside `GRAPH ?x` has no solution, but is taken for a choice of graph, so its `DELETE` passes for a clear: `X21-idle-delete-passes-for-a-clear.py`. No fix was tried.

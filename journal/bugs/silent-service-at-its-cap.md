@@ -33,3 +33,4 @@
 - **Tests.** federation: `an_endpoint_that_fails_in_the_handshake_of_tls_is_not_out_of_reach`, and `silent-service-on-a-dead-host.py`, which is expected to fail.
 - **Cost.** A firewall that enforces a quota by refusing connections looks like a dead host. A dead host that drops packets gets the 400.
 - **Also found, and left.** The 400 goes by what an update asks to remove, so it also meets a `DROP SILENT` of a missing graph, a delete of an absent triple, or an upsert that changes nothing. Those can be sent apart. `idle-removal-beside-a-silent-service.py` shows them, and is expected to fail.
+- **Left too,** from the independent test of the last change: a dead proxy, or a name server's failure, counts as the endpoint's (`silent-service-behind-a-dead-proxy.py`). A host that drops packets gets its 400 only after 101 s. No fix was tried.

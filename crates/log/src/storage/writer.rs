@@ -335,7 +335,7 @@ impl Writer {
         let room_bytes = self.room().held_bytes.max(RESERVE_BYTES);
         let is_purged = last.bytes > 0 && last.first <= self.store.purged_through.load(Relaxed);
         if (last.bytes < self.segment_bytes && !is_purged)
-            || disk.free_bytes_for_new_files().is_ok_and(|free| free < room_bytes)
+            || disk.free_bytes().is_ok_and(|free| free < room_bytes)
         {
             return Ok((last, file));
         }
