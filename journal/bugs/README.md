@@ -26,7 +26,7 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 | U6, J6, J23, U4, T6, R5, S11 | fixed from format 16 on. Since J23's fix, a second recovery can count lower than the first; [no draw avoids that at today's odds](J23-copies-share-numbers.md) |
 | X2 | fixed for comparisons and `SERVICE`. Of the other deletes, some now get a 400, and some still delete too much. For a tag that is joined, aggregated or concatenated: tried, and undone, since that fix deleted data |
 | Q1, Z1, Z2, Q2, Q3 | fixed |
-| J21, J25, J26 | fixed, with the limits in their files. J25 only from format 16 on |
+| J21, J25, J26 | fixed, with the limits in their files. J21 still shows now and then. J25 only from format 16 on |
 | Q4, J22, J33 | Q4 and J33 are fixed. J22 is fixed unless the first page is costly to find; a fix for that was tried, and made `LIMIT 10` time out |
 | S3, S13, J28, V3, R9 | S3, V3 and R9 are fixed, and S13 but for rules that are first seen after the purge. J28's remainder is not reproduced |
 | W4 to W7, W15, W16 | fixed |
@@ -163,6 +163,7 @@ These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its 
 | the second fixes of S13 and J16 | [A JWT that read before the first named graph misses commits](S13-purge-empties-a-tokens-log.md). [An old image is refused after `restore --at`](J16-restored-copy-backs-up.md). | not begun |
 | the last fixes | New: [voters that had lacked inodes could not start again](most-voters-out-of-inodes.md). | fixed by undoing a line, which no independent test has tried |
 | the last fixes | [A dead proxy makes a `SERVICE` look down](silent-service-at-its-cap.md). [An idle `DELETE` passes for a clear](X21-last-finds.md). | not begun |
+| CI | [J21 again: a recovered voter that died as it was told answered without the later write](J21-voter-that-cannot-write-its-note.md). | open, and no fix was tried. Its script is unchanged, but no longer has to pass |
 | the fix of the last zone | [A damaged log is not checked. New: a restart at the end pauses writes](last-zone-keeps-a-damaged-replica.md). | not begun |
 | the fixes of T4, S13 and J16 | New: a repeated restore lost its bands, a JWT's read kept bands out, and restored marks showed hidden commits. Two more ways for a copy to make the latest backup. | fixed |
 
