@@ -8,6 +8,7 @@ import subprocess
 import time
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 from .kit import Kit, Phases, add_phase
@@ -168,6 +169,7 @@ def run_step(kit: Kit, name: str, rate: int, options: list[str]) -> dict[str, An
     endpoints = ",".join(ask_all(kit, "/ready", timeout=READY_SECONDS))
     prefix, began, before = kit.out / f"{name}-{rate}", time.time(), os.times()
     words = ["bench", f"--triples={kit.triples}", f"--endpoint={endpoints}", "--clients=300", "--check=20"]
+    words += ["--param=timing=true"]
     words += [f"--record={kit.work / 'writes'}", f"--save-answers={kit.work / 'answers'}"]
     words += [f"--rate={rate}", f"--out={prefix}", f"--traffic-seed={int(began)}", *options]
     with open(f"{prefix}.txt", "w") as log:
@@ -179,8 +181,11 @@ def run_step(kit: Kit, name: str, rate: int, options: list[str]) -> dict[str, An
         print(f"{name}: ", *log.readlines()[-2:], sep="", end="")
     if status != 0:
         raise SystemExit(status)
-    with open(f"{prefix}.json") as report:
-        return dict(json.load(report)["runs"][0])
+    report = json.loads(Path(f"{prefix}.json").read_text())
+    with open(f"{prefix}.txt", "a") as log:
+        start = report["runs"][0]["began_unix_s"]
+        print(f"measured from {start:.0f} to {start + report['runs'][0]['seconds']:.0f}", file=log)
+    return dict(report["runs"][0])
 
 
 def bench(kit: Kit, args: argparse.Namespace) -> None:

@@ -38,6 +38,9 @@ class Kit:
         """Their numbers, which begin at 1."""
         return range(machine * self.nodes_each + 1, (machine + 1) * self.nodes_each + 1)
 
+    def node_pids(self, machine: int) -> list[int]:
+        return [int((self.work / f"cluster/run/{node}.pid").read_text().split()[0]) for node in self.nodes_of(machine)]
+
     def command(self, *words: object) -> list[str]:
         return [str(self.folder / "hexad"), *map(str, words)]
 

@@ -24,7 +24,7 @@ client prepare "$binary" "${machines[@]}" --triples "$triples" --memory 256MiB -
   --nodes "${NODES:-1}" ${NO_TLS:+--no-tls}
 trap 'on_all kill 2>/dev/null' EXIT
 on_all start
-server 0 sample --seconds 120 &
+on_all sample --seconds 60 &
 client found "${@:6}"
 on_all load --one-in 2 --parts 2 -- --memory 128MiB
 client settle --seconds 60
@@ -49,3 +49,4 @@ on_all digest
 client pack
 client check "$folder/out/client"
 client summarise "$folder"/out/server* --period 30
+client breakdown "$folder"/out/server* --steps "$folder"/out/client/main-50.txt

@@ -6,7 +6,6 @@ import contextlib
 import json
 import os
 import re
-import shutil
 import signal
 import subprocess
 import time
@@ -14,7 +13,6 @@ from pathlib import Path
 
 from .kit import Kit, Phases, add_phase
 
-SAMPLE_SECONDS = 10
 # A failure is reported, but the later phases need the whole graph.
 LOAD_TRIES = 3
 LOG_KINDS_KEPT = 40
@@ -28,14 +26,9 @@ def add_phases(phases: Phases) -> None:
     phase = add_phase(phases, load)
     phase.add_argument("--one-in", type=int, default=1, help="of so many machines has a part")
     phase.add_argument("--parts", type=int, default=1, help="that each loads in turn, for the runs of a larger cluster")
-    add_phase(phases, sample).add_argument("--seconds", type=int, default=7200)
     phase = add_phase(phases, profile)
     phase.add_argument("name")
     phase.add_argument("--seconds", type=int, default=10)
-
-
-def node_pids(kit: Kit, index: int) -> list[int]:
-    return [int((kit.work / f"cluster/run/{node}.pid").read_text().split()[0]) for node in kit.nodes_of(index)]
 
 
 def start(kit: Kit, args: argparse.Namespace) -> None:
@@ -55,7 +48,7 @@ def kill(kit: Kit, args: argparse.Namespace) -> None:
         return
     with (kit.out / "starts.txt").open("a") as log:
         print(f"killed at {time.time():.1f}", file=log)
-    for pid in node_pids(kit, args.index):
+    for pid in kit.node_pids(args.index):
         # The number of a node that has ended may be another process's by now.
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             if bytes(kit.work / "cluster") in Path(f"/proc/{pid}/cmdline").read_bytes():
@@ -86,42 +79,6 @@ def load_part(kit: Kit, url: str, part: str, options: list[str]) -> None:
             if outcome == "done":
                 return
         raise SystemExit(1)
-
-
-def read_node(kit: Kit, index: int) -> dict[str, float]:
-    """The CPU time of the machine's nodes together, and the memory of the largest."""
-    ticks = mebibytes = 0
-    for pid in node_pids(kit, index):
-        stat = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-        anonymous = Path(f"/proc/{pid}/status").read_text().partition("RssAnon:")[2].split()[0]
-        ticks, mebibytes = ticks + int(stat[11]) + int(stat[12]), max(mebibytes, int(anonymous) >> 10)
-    return {"node_s": ticks / 100, "node_mib": mebibytes}
-
-
-def sample(kit: Kit, args: argparse.Namespace) -> None:
-    """Notes what the machine and its node use, every ten seconds."""
-    columns = ["time", "busy_s", "wait_s", "stolen_s", "read_mib", "written_mib", "free_gib", "node_s", "node_mib"]
-    with (kit.out / "samples.csv").open("a", buffering=1) as log:
-        for _sample in range(args.seconds // SAMPLE_SECONDS):
-            time.sleep(SAMPLE_SECONDS - time.time() % SAMPLE_SECONDS)
-            user, nice, system, _, wait, irq, soft, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
-            paging = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
-            row: dict[str, float] = {
-                "time": int(time.time()),
-                "busy_s": (user + nice + system + irq + soft) / 100,
-                "wait_s": wait / 100,
-                "stolen_s": stolen / 100,
-                "read_mib": int(paging["pgpgin"]) >> 10,
-                "written_mib": int(paging["pgpgout"]) >> 10,
-                "free_gib": round(shutil.disk_usage(kit.work).free / 2**30, 1),
-            }
-            try:
-                row |= read_node(kit, args.index)
-            except (OSError, IndexError):
-                pass
-            if log.tell() == 0:
-                print(",".join(columns), file=log)
-            print(",".join(str(row.get(column, "")) for column in columns), file=log)
 
 
 def profile(kit: Kit, args: argparse.Namespace) -> None:

@@ -11,6 +11,7 @@ import subprocess
 from pathlib import Path
 
 from .kit import Kit, Phases, add_phase
+from .sampling import SAMPLE_SECONDS
 
 
 def add_phases(phases: Phases) -> None:
@@ -70,7 +71,7 @@ def print_loads(texts: list[str]) -> None:
 def print_samples(paths: list[Path], period: int) -> None:
     periods: dict[int, dict[str, list[float]]] = collections.defaultdict(lambda: collections.defaultdict(list))
     for path in paths:
-        rows = [row for row in csv.DictReader(path.read_text().splitlines()) if int(row["time"]) % period < 10]
+        rows = [row for row in csv.DictReader(path.read_text().splitlines()) if int(row["time"]) % period < SAMPLE_SECONDS]
         for before, after in itertools.pairwise(rows):
             figures, seconds = periods[int(before["time"]) // period * period], int(after["time"]) - int(before["time"])
             for name in ("busy_s", "node_s", "wait_s", "stolen_s", "read_mib", "written_mib"):

@@ -370,3 +370,18 @@ fn the_demo_keeps_its_folder_only_if_its_user_has_written() {
         }
     }
 }
+
+#[test]
+fn a_query_says_what_it_waited_for_if_it_is_asked_to() {
+    let cluster = Cluster::start(6);
+    assert_eq!(cluster.update_request(1, &numbers(100)).send().status, 204);
+    let ask = |path: &str| cluster.request(1, "GET", path).parameter("query", "SELECT * { ?s ?p ?o }").send();
+    assert_eq!(ask("/sparql").header("Server-Timing"), None);
+    let reply = ask("/sparql?timing=true");
+    let header = reply.header("Server-Timing").unwrap();
+    for metric in ["total;dur=", ", work;dur=", ", longest;desc="] {
+        assert!(header.contains(metric), "{header}");
+    }
+    let analysis: serde_json::Value = serde_json::from_str(&ask("/sparql?explain=analyze").text()).unwrap();
+    assert!(analysis["waits"]["calls_ms"].as_object().is_some_and(|calls| !calls.is_empty()), "{analysis}");
+}

@@ -271,7 +271,8 @@ impl Session {
             self.audit(&mut verdict).await?;
         }
         self.explain(&mut verdict).await?;
-        let own = Measured { rate, pace, seconds, asked, written, nodes, failovers, verdict };
+        let began_unix_s = window.start_unix_s();
+        let own = Measured { rate, pace, began_unix_s, seconds, asked, written, nodes, failovers, verdict };
         let further = Measured { rate: further_rate, seconds, asked: further_asked, ..Measured::default() };
         Ok((Run::new(own, &self.readers.mix), Run::new(further, &self.readers.mix)))
     }
@@ -294,9 +295,9 @@ impl Session {
         let mut verdict = Verdict::default();
         self.check(&mut verdict, &asked)?;
         self.explain(&mut verdict).await?;
-        let (written, nodes, failovers) = (Vec::new(), Vec::new(), self.client.take_failovers());
+        let (began_unix_s, failovers) = (window.start_unix_s(), self.client.take_failovers());
         Ok(Run::new(
-            Measured { rate: None, pace: None, seconds, asked, written, nodes, failovers, verdict },
+            Measured { began_unix_s, seconds, asked, failovers, verdict, ..Measured::default() },
             &self.readers.mix,
         ))
     }

@@ -115,6 +115,10 @@ pub(crate) fn read_without_stalling_others(
     try_read: impl FnOnce(&mut [u8]) -> bool,
     read: impl FnOnce(&mut [u8]) -> std::io::Result<()>,
 ) -> std::io::Result<()> {
+    let read = |buffer: &mut [u8]| {
+        let _waiting = crate::Wait::Disk.begin();
+        read(buffer)
+    };
     if !serves_sockets() {
         return read(buffer);
     }

@@ -20,6 +20,7 @@ pub mod sim;
 pub mod stack;
 mod tasks;
 mod threads;
+mod waits;
 mod wall_clock;
 
 pub use cpu::Cpu;
@@ -38,4 +39,5 @@ pub use run_queue::share_waiting_tasks;
 pub use setbacks::Setbacks;
 pub use tasks::{Task, Tasks};
 pub use threads::{ThreadPool, ordinary_threads, prepare_threads_with, threads_bytes};
+pub use waits::{Account, Longest, Spent, Wait, Waiting};
 pub use wall_clock::WallClock;

@@ -179,7 +179,7 @@ impl Tasks {
     }
 
     fn spawn_boxed(&self, future: BoxFuture<'static, AnyOutput>) -> Spawned<Option<AnyOutput>> {
-        let future = while_node_runs(self.0.clone(), future);
+        let future = while_node_runs(self.0.clone(), crate::waits::inherit(future));
         match &self.0.threads {
             Some(threads) => threads.spawn(self.1, future),
             #[expect(clippy::disallowed_methods, reason = "this is the wrapper")]

@@ -287,7 +287,7 @@ impl Permit {
     /// Waits for a core, and gives how long that took.
     pub async fn granted(&mut self) -> Duration {
         let Some((_, granted)) = &mut self.waiting else { return Duration::ZERO };
-        let began = Instant::now();
+        let (began, _waiting) = (Instant::now(), hexad_runtime::Wait::Core.begin());
         granted.await.expect("a waiter leaves the queue only by being granted or dropped");
         self.waiting = None;
         began.elapsed()

@@ -11,6 +11,7 @@ use hexad_model::{AnswerRows, CommitNumber, Error, SnapshotName};
 use hexad_node::{
     AnswerSink, Explain, GraphDigest, QueryRequest, ReadScope, SnapshotChoice, StagesSoFar, UpdateRequest,
 };
+use hexad_runtime::Wait;
 use hexad_sparql::Update;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -26,11 +27,13 @@ use crate::room::Room;
 use crate::running::Job;
 use crate::sink::{Destination, Sink, Streamed};
 use crate::streaming::{self, SentText};
+use crate::timing::Timing;
 use crate::{Problem, Server, negotiation, unsupported};
 
 pub const COMMIT: HeaderName = HeaderName::from_static("hexad-commit");
 const DELETES: HeaderName = HeaderName::from_static("hexad-deletes");
 const INSERTS: HeaderName = HeaderName::from_static("hexad-inserts");
+const SERVER_TIMING: HeaderName = HeaderName::from_static("server-timing");
 const QUERY_ID: HeaderName = HeaderName::from_static("hexad-query-id");
 /// How many headers an answer has, with those that every response gets.
 const HEADERS_USUAL: usize = 12;
@@ -44,6 +47,8 @@ pub struct Question {
     format: Format,
     may_gzip: bool,
     wants_digest: bool,
+    /// Whether the client is told what the query waited for.
+    shows_timing: bool,
     connection: Connection,
     _room: Option<Room>,
 }
@@ -78,6 +83,7 @@ impl Question {
         };
         let union = parameters.take_flag("union-default-graph")?;
         let at = parameters.take("at")?.map(|name| name.parse()).transpose()?;
+        let wants_timing = parameters.take_flag("timing")?.unwrap_or(false) || explain == Explain::Analyze;
         parameters.refuse_unsupported("a query")?;
         unsupported::refuse_headers(&head.headers)?;
         let request = QueryRequest {
@@ -96,6 +102,10 @@ impl Question {
             held_bytes: room.as_ref().map_or(0, Room::query_pool_bytes),
             held_up: Client::of(head).held_up,
         };
+        // The check of a token confirms the snapshot.
+        job.account.charge(Wait::Snapshot, request.held_up);
+        // The waits of each node would tell of the other graphs.
+        let shows_timing = wants_timing && request.scope.graphs.is_all();
         let may_gzip = Gzip::is_accepted(&head.headers);
         Ok(Self {
             job,
@@ -105,6 +115,7 @@ impl Question {
             format,
             may_gzip,
             wants_digest: false,
+            shows_timing,
             connection: Connection::of(head),
             _room: room,
         })
@@ -134,7 +145,7 @@ impl Question {
 
     /// The response, and its digest if that was asked for.
     pub async fn answer(self, server: &Arc<Server>) -> (Response, Option<GraphDigest>) {
-        let job = self.job.clone();
+        let (job, shows_timing) = (self.job.clone(), self.shows_timing);
         let outcome = if self.request.restartable {
             let shared = server.clone();
             job.supervise(server, async move { self.spooled(&shared).await }).await
@@ -142,7 +153,8 @@ impl Question {
             self.streamed(server).await.map(|response| (response, None))
         };
         let (response, digest) = outcome.unwrap_or_else(|problem| (problem.into_response(), None));
-        (([(QUERY_ID, job.id_text())], response).into_response(), digest)
+        let timing = shows_timing.then(|| [(SERVER_TIMING, Timing::of(&job.account).to_string())]);
+        (([(QUERY_ID, job.id_text())], timing, response).into_response(), digest)
     }
 
     async fn spooled(self, server: &Server) -> Result<(Response, Option<GraphDigest>), Problem> {
@@ -159,10 +171,14 @@ impl Question {
             let sink = Sink::new(self.format, &self.shape, destination, &server.node.env().memory);
             Ok(Digesting { sink, digest: self.wants_digest.then(GraphDigest::default) })
         };
-        let so_far = (self.request.explain == Explain::Analyze).then(Arc::<StagesSoFar>::default);
+        let analyzes = self.request.explain == Explain::Analyze;
+        let so_far = analyzes.then(Arc::<StagesSoFar>::default);
         let answer = server.node.query_from(self.confirmed, so_far.clone(), self.request, new_sink).await;
-        let answer =
+        let mut answer =
             answer.map_err(|error| Problem::from(error).with_members(so_far.and_then(|it| it.take())))?;
+        if let Some(analysis) = answer.explain.as_mut().filter(|_| analyzes && self.shows_timing) {
+            analysis["waits"] = Timing::of(&self.job.account).to_json();
+        }
         let (Digesting { sink, digest }, commit) = (answer.sink, server.node.number_of(answer.commit));
         let Destination::Spool { spool, gzip, .. } = sink.finish().await? else {
             let json =

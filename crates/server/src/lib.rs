@@ -57,6 +57,7 @@ mod settings;
 mod sink;
 mod spool;
 mod streaming;
+mod timing;
 mod unmapped_keys;
 mod unparsed;
 mod unsupported;

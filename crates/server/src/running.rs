@@ -7,13 +7,14 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use hexad_log::Warrant;
 use hexad_model::Error;
-use hexad_runtime::Task;
+use hexad_runtime::{Account, Task};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 use tracing::{Instrument, Span};
 
+use crate::timing::Timing;
 use crate::{Problem, Server};
 
 const TEXT_BYTES_KEPT: usize = 2048;
@@ -46,6 +47,7 @@ pub struct Job {
     pub text: String,
     pub arrived: Instant,
     pub deadline: Instant,
+    pub account: Account,
     cancelled: Notify,
 }
 
@@ -60,7 +62,8 @@ impl Job {
     ) -> Arc<Self> {
         let text = text[..text.floor_char_boundary(TEXT_BYTES_KEPT)].to_owned();
         let (id, client) = (server.node.env().random.u64(), client.clone());
-        Arc::new(Self { id, kind, client, text, arrived, deadline, cancelled: Notify::new() })
+        let account = Account::new(server.node.env().node, arrived);
+        Arc::new(Self { id, kind, client, text, arrived, deadline, account, cancelled: Notify::new() })
     }
 
     pub fn id_text(&self) -> String {
@@ -84,7 +87,11 @@ impl Job {
         // Not in an `async fn`, whose future would keep room for `work`.
         self.watch(
             server,
-            server.node.env().tasks.spawn(Warrant::scope(Warrant::current(), work.instrument(span))),
+            server
+                .node
+                .env()
+                .tasks
+                .spawn(Warrant::scope(Warrant::current(), self.account.scope(work).instrument(span))),
         )
     }
 
@@ -197,6 +204,7 @@ impl Drop for Listed<'_> {
                 client = &*job.client,
                 seconds = elapsed.as_secs_f64(),
                 status = status.map(|status| status.as_u16()),
+                waits = (job.kind == Kind::Query).then(|| Timing::of(&job.account).to_string()),
                 text = job.text,
             );
         }

@@ -132,6 +132,7 @@ impl Destination {
                     *permit = Some(connection.begin_stream().await.ok_or_else(refusal)?);
                 }
                 let piece = if last { Streamed::Last(chunk) } else { Streamed::Chunk(chunk) };
+                let _waiting = hexad_runtime::Wait::Client.begin();
                 client.send(piece).await.map_err(|_| Error::Invalid("the client hung up".into()))
             }
             Self::Nowhere => Ok(()),

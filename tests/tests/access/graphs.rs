@@ -115,6 +115,7 @@ fn no_reply_changes_when_hidden_graphs_are_filled() {
         "stream=true",
         "explain=plan",
         "explain=analyze",
+        "timing=true",
     ] {
         paths.extend(queries.map(|query| (format!("/sparql?{option}"), Some(query))));
     }
@@ -131,6 +132,7 @@ fn no_reply_changes_when_hidden_graphs_are_filled() {
             request(&token).header("Accept", "text/csv, application/n-triples")
         });
         let commit = format!("\"commit\":{}", reply.header("Hexad-Commit").unwrap_or_default());
+        assert_eq!(reply.header("Server-Timing"), None, "{path}");
         let text = reply.text().replace(&commit, "");
         let mut words = Vec::from_iter(text.split_whitespace().filter(|it| !it.starts_with("_:")));
         words.sort_unstable();

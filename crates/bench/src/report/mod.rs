@@ -2,6 +2,7 @@
 //!
 //! A failed query's wait is infinite, and so may a percentile be. JSON has no such number, and says `null`.
 
+mod causes;
 mod plot;
 mod text;
 
@@ -10,6 +11,7 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
+use self::causes::Causes;
 use crate::command::{BenchArgs, MixName, Mode};
 use crate::session::P99_LIMIT;
 use crate::traffic::{Asked, Growth, NodeUse, Pace, QueryFailure, Written};
@@ -48,6 +50,7 @@ pub struct Report {
 pub struct Measured {
     pub rate: Option<f64>,
     pub pace: Option<Pace>,
+    pub began_unix_s: f64,
     pub seconds: f64,
     pub asked: Vec<Asked>,
     pub written: Vec<Written>,
@@ -66,6 +69,8 @@ pub struct Run {
     pub refused: Waits,
     /// Those that did not fail.
     pub answered: Waits,
+    /// When the warm-up ended.
+    pub began_unix_s: f64,
     pub seconds: f64,
     /// The p99 is under a second, and the writes reached their rate.
     pub kept_up: bool,
@@ -77,6 +82,8 @@ pub struct Run {
     pub classes: Vec<ClassFigures>,
     /// Of the varied mix. Only classes are held to their limits.
     pub templates: Vec<TemplateFigures>,
+    /// With `--param timing=true`.
+    pub causes: Option<Causes>,
     pub writes: Option<Writes>,
     pub minutes: Vec<Period>,
     pub timeline: Vec<Period>,
@@ -301,6 +308,7 @@ impl Run {
             refused: measured.waits_of(|asked| asked.answer.as_ref().is_err_and(QueryFailure::is_overload)),
             answered: measured.waits_of(|asked| asked.answer.is_ok()),
             answered_queries_per_s: (queries.count - queries.errors) as f64 / measured.seconds,
+            began_unix_s: measured.began_unix_s,
             seconds: measured.seconds,
             kept_up,
             within_limits: kept_up
@@ -312,6 +320,7 @@ impl Run {
             templates: templates
                 .map(|(shape, figures)| TemplateFigures { template: shape.to_string(), figures })
                 .collect(),
+            causes: Causes::of(measured.measured()),
             writes,
             minutes: measured.periods(60.0),
             timeline: measured.periods((measured.seconds / TIMELINE_POINTS).ceil()),

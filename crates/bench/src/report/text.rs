@@ -147,6 +147,9 @@ impl Display for Run {
         if !self.templates.is_empty() {
             self.write_templates(f)?;
         }
+        if let Some(causes) = &self.causes {
+            write!(f, "\n{causes}")?;
+        }
         if self.minutes.len() > 1 && (self.offered_queries_per_s.is_some() || self.writes.is_some()) {
             self.write_minutes(f)?;
         }

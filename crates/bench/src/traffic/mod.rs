@@ -36,6 +36,11 @@ impl Window {
         Window { warm_up_start, start: warm_up_start + warm_up, end: warm_up_start + warm_up + duration }
     }
 
+    /// When it began, by this machine's clock. It must have begun.
+    pub fn start_unix_s(&self) -> f64 {
+        std::time::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(self.start.elapsed()).as_secs_f64()
+    }
+
     /// Negative during the warm-up.
     pub fn seconds_into(&self, instant: Instant) -> f64 {
         (instant - self.warm_up_start).as_secs_f64() - (self.start - self.warm_up_start).as_secs_f64()

@@ -43,6 +43,8 @@ pub struct Answer {
     pub commit: Option<u64>,
     /// The highest commit that any reply had named before this query was sent.
     pub floor: u64,
+    /// Its `Server-Timing` header.
+    pub timing: Option<Box<str>>,
     /// For a sampled query: what it was, and the answer's digest or why it has none.
     pub reading: Option<Box<Reading>>,
 }
@@ -223,7 +225,9 @@ impl Readers {
         is_sampled: bool,
     ) -> Result<Answer, QueryFailure> {
         let (reply, floor) = reply?;
-        let mut answer = Answer { bytes: reply.length_bytes, commit: reply.commit(), floor, reading: None };
+        let timing = reply.headers.get("server-timing").and_then(|it| it.to_str().ok()).map(Box::from);
+        let mut answer =
+            Answer { bytes: reply.length_bytes, commit: reply.commit(), floor, timing, reading: None };
         if is_sampled {
             let ((done, reading), numbers) = (oneshot::channel(), self.numbers);
             rayon::spawn(move || {

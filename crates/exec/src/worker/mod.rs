@@ -301,6 +301,7 @@ impl Worker {
     /// Waits for something that the log has yet to deliver. A replica whose feed is cut still answers pings,
     /// so only it can tell that the attempt had better go elsewhere.
     async fn catch_up<T>(&self, attempt: AttemptId, wait: impl Future<Output = Result<T>>) -> Result<T> {
+        let _waiting = hexad_runtime::Wait::Feed.begin();
         match self.wait_for(attempt, self.env.node, wait).await {
             Err(Error::Unavailable(reason) | Error::LogUnanswered(reason)) => Err(self.cannot(reason)),
             outcome => outcome,

@@ -23,7 +23,7 @@ use hexad_exec::{
 use hexad_log::{Log, ReadPoint};
 use hexad_model::{Bands, Commit, Error, Id, Layout, NodeId, Placement, Result, Shard, ShardId};
 use hexad_plan::Program;
-use hexad_runtime::Env;
+use hexad_runtime::{Env, Wait};
 use hexad_scheduler::tuning::STEERING_MARGIN;
 use hexad_scheduler::{Admission, ClientKey, Estimate, Job, Peers, RetryBudget, Scheduler};
 use hexad_store::Snapshot;
@@ -248,11 +248,13 @@ impl Node {
         };
         let router = new_router();
         let (mut route, routed_at) = (router.choose(&known_layout.placement)?, Instant::now());
+        let waiting = Wait::Admission.begin();
         let mut _permit = self.admit(request, &estimate, &router, &route, &known_layout, deadline).await?;
         let _running = match admission.pace(&estimate, scheduler, deadline).await {
             Ok(running) => running,
             Err(refusal) => return Err(self.refuse(refusal, &router, &known_layout, deadline).await),
         };
+        drop(waiting);
 
         let asked_at = Instant::now();
         let _under_way = UnderWay::count(&self.queries.under_way);
@@ -299,6 +301,7 @@ impl Node {
         let point = point.take_output().expect("it has completed")?;
         finish_soon(constants).await;
         let held_up = request.held_up + asked_at.elapsed();
+        let waiting = Wait::Admission.begin();
         let _turn = match request.is_part_of_update() {
             true => admission.wait_for_turn(held_up, deadline).await,
             false => match admission.wait_for_turn_unless_busy(held_up, deadline, scheduler).await {
@@ -306,7 +309,8 @@ impl Node {
                 Err(refusal) => return Err(self.refuse(refusal, &router, &known_layout, deadline).await),
             },
         };
-        let layout = self.log().layout_at_least(point.layout_version).await?;
+        drop(waiting);
+        let layout = Wait::Feed.during(self.log().layout_at_least(point.layout_version)).await?;
         if !Arc::ptr_eq(&layout, &known_layout) || routed_at.elapsed() > STEERING_MARGIN {
             route = router.choose(&layout.placement)?;
         }
@@ -418,7 +422,7 @@ impl Node {
         if let SnapshotChoice::Fixed(point) | SnapshotChoice::OfWrite(point) = request.scope.snapshot {
             return Ok(point);
         }
-        let leader = self.log().leader();
+        let (leader, _waiting) = (self.log().leader(), Wait::Snapshot.begin());
         let point = self.log().read_commit_for_query(self.snapshot_slack()).await;
         let point = self.unless_log_is_late(point, request.deadline).await?;
         // A query that has waited out an election should not go on to wait for the node that caused it.

@@ -5,7 +5,7 @@
 //! ```
 //!
 //! Numbers are little-endian. The checksum covers all that follows it: TCP's own is 16 bits, and a flipped
-//! bit in an id would be a wrong answer.
+//! bit in an id would be a wrong answer. From format 17 on, the reply to a query's call ends with its [`Spent`].
 
 use std::io;
 use std::sync::Arc;
@@ -21,6 +21,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use super::Message;
 use super::backlog::{Backlog, TICK};
 use super::read_ahead::{AHEAD_BYTES_MAX, ReadAhead};
+use crate::Spent;
 
 pub const MESSAGE_BYTES_MAX: usize = 256 << 20;
 pub(super) const HEADER_BYTES: usize = 21;
@@ -90,7 +91,12 @@ pub(super) fn signal(kind: Kind, call: u64) -> Vec<u8> {
 }
 
 pub(super) fn decode<T: DeserializeOwned>(payload: &[u8]) -> Result<T> {
-    postcard::from_bytes(payload)
+    take(payload).map(|(decoded, _)| decoded)
+}
+
+/// With the bytes that follow it.
+fn take<T: DeserializeOwned>(payload: &[u8]) -> Result<(T, &[u8])> {
+    postcard::take_from_bytes(payload)
         .map_err(|error| Error::Internal(format!("cannot decode a peer's message: {error}")))
 }
 
@@ -106,12 +112,19 @@ pub(super) fn encode_reply<M: Message>(reply: Result<M::Reply>) -> Result<Vec<u8
     if M::IS_NAMED { encode(&reply.map(Named)) } else { encode(&reply) }
 }
 
-pub(super) fn decode_reply<M: Message>(payload: &[u8]) -> Result<Result<M::Reply>> {
-    if M::IS_NAMED {
-        decode::<Result<_>>(payload).map(|it| it.map(|Named(reply)| reply))
+/// Follows a reply with where its handler's time went.
+pub(super) fn append_spent(reply: Vec<u8>, spent: &Spent) -> Result<Vec<u8>> {
+    postcard::to_extend(spent, reply)
+        .map_err(|error| Error::Internal(format!("cannot encode a reply: {error}")))
+}
+
+pub(super) fn decode_reply<M: Message>(payload: &[u8]) -> Result<(Result<M::Reply>, Spent)> {
+    let (reply, rest) = if M::IS_NAMED {
+        take::<Result<_>>(payload).map(|(reply, rest)| (reply.map(|Named(reply)| reply), rest))?
     } else {
-        decode(payload)
-    }
+        take(payload)?
+    };
+    Ok((reply, if rest.is_empty() { Spent::default() } else { decode(rest)? }))
 }
 
 /// The length of the payload that follows this header.

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use hexad_model::{Cause, Error, Format, Result};
+use hexad_model::{Cause, Error, Format, NodeId, Result};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
@@ -20,7 +20,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::dormant::Dormant;
 use super::forks::Claim;
-use super::frame::{Frame, FrameReader, Kind, MESSAGE_BYTES_MAX, encode, malformed, seal, signal};
+use super::frame::{
+    Frame, FrameReader, Kind, MESSAGE_BYTES_MAX, append_spent, encode, malformed, seal, signal,
+};
 use super::handlers::AnyHandler;
 use super::handshake::Peer;
 use super::opening::HANDSHAKE_TIME_MAX;
@@ -28,8 +30,8 @@ use super::outbound::IDLE_TIMEOUT;
 use super::outbox::Outbox;
 use super::ticker::{Ticker, Watched};
 use super::{Reader, Shared, Stream, TrafficClass, Writer, format_12, handshake};
-use crate::Task;
 use crate::threads::{Duty, putting_down};
+use crate::{Account, Task};
 
 /// A peer that waits for a reply pings every second, so one that is silent for a whole tick is gone.
 pub(super) const TICK: Duration = Duration::from_secs(4);
@@ -80,6 +82,11 @@ impl Request {
     fn cancellable_call(&self) -> Option<u64> {
         self.call.filter(|_| self.handler.is_cancellable())
     }
+}
+
+fn timed(node: NodeId, handling: BoxFuture<'static, Result<Vec<u8>>>) -> BoxFuture<'static, Result<Vec<u8>>> {
+    let account = Account::new(node, Instant::now());
+    account.scope(handling).map(move |reply| append_spent(reply?, &account.spent())).boxed()
 }
 
 pub(super) async fn serve(
@@ -225,6 +232,10 @@ impl Inbound {
             Some(_) => handler.begin_frame(self.peer.id, frame.payload())?,
             None => format_12::begin_frame(&*handler, self.peer.id, frame)?,
         };
+        let is_timed = call.is_some()
+            && handler.traffic_class() == TrafficClass::Query
+            && self.network.admission.format.get() >= Format::V17;
+        let handling = if is_timed { timed(self.network.node, handling) } else { handling };
         let request = Request { call, handler, handling };
         if let Some(call) = request.cancellable_call() {
             let _replaced = self.cancellable.lock().by_call.insert(call, None);

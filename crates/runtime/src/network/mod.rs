@@ -61,7 +61,7 @@ pub use self::names::{Names, is_loopback};
 use self::outbound::Outbound;
 pub use self::tcp::PeerTls;
 use self::ticker::Tickers;
-use crate::{ActiveFormat, Memory, Tasks, ThreadPool};
+use crate::{ActiveFormat, Memory, Tasks, ThreadPool, Wait, Waiting};
 
 const FEW_NODES_MAX: usize = 48;
 const REST_PER_OPENING: u32 = 100;
@@ -324,6 +324,10 @@ impl Network {
         if to == self.0.node {
             return Ok(self.0.handlers.call_locally(to, message).await?);
         }
+        let waiting = match M::TRAFFIC_CLASS {
+            TrafficClass::Query => Waiting::begin(Wait::Unanswered, Some((to, M::NAME))),
+            _ => Waiting::NOTHING,
+        };
         let traffic_class = self.lane_for_call::<M>(to, traffic_class).await?;
         let mut connection = self.connection_with_room(to, traffic_class).await;
         let mut request = self.encode(&message)?;
@@ -338,7 +342,9 @@ impl Network {
             connection = self.connection(to, traffic_class);
         };
         self.0.sent.count(request_bytes);
-        Ok(decode_reply::<M>(call.reply().await?.payload())??)
+        let (reply, spent) = decode_reply::<M>(call.reply().await?.payload())?;
+        waiting.answered(connection.opened_at(), spent);
+        Ok(reply?)
     }
 
     /// Calls this node itself, within the caller's task. That saves waking another thread, but the handler
@@ -632,7 +638,7 @@ impl Network {
             (connection, connections.len() > before)
         };
         if is_new {
-            connection.start(&self.0);
+            crate::waits::without_account(|| connection.start(&self.0));
         }
         connection
     }

@@ -6,9 +6,9 @@
 //! in the end.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use hexad_model::{Cause, Error, NodeId, Result};
@@ -47,6 +47,7 @@ pub(super) struct Outbound {
     pub is_dialling: AtomicBool,
     /// Unset while the peer is being dialled and greeted.
     pub opened: SetOnce<Result<()>>,
+    opened_at: OnceLock<Instant>,
     calls: Mutex<Calls>,
     ticker: Arc<Ticker>,
     /// A tick has found that the peer does not answer.
@@ -99,6 +100,7 @@ impl Outbound {
             began: Instant::now(),
             is_dialling: AtomicBool::new(true),
             opened: SetOnce::new(),
+            opened_at: OnceLock::new(),
             calls: Mutex::default(),
             ticker: network.outbound_tickers.of(traffic_class.caller_pool()),
             silent: Notify::new(),
@@ -119,6 +121,10 @@ impl Outbound {
 
     pub fn is_open(&self) -> bool {
         matches!(self.opened.get(), Some(Ok(())))
+    }
+
+    pub fn opened_at(&self) -> Option<Instant> {
+        self.opened_at.get().copied()
     }
 
     /// Queues a request, or gives it back if the connection has just closed for being idle.
@@ -313,6 +319,7 @@ impl Running {
             return;
         };
         let (connection, network) = (&self.connection, &*self.network);
+        connection.opened_at.get_or_init(Instant::now);
         let _ = connection.opened.set(Ok(()));
         let mut upkeep = Dormant::new(async {
             tokio::select! {
