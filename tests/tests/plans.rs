@@ -81,6 +81,15 @@ fn a_narrow_range_is_sought_whatever_the_types_of_its_numbers() {
 }
 
 #[test]
+fn a_string_in_a_filter_is_sought() {
+    let cluster = Cluster::builder().nodes(1).flag("--shards=2").start();
+    load(&cluster, (0..5_000).map(|item| format!(":i{item} :name 'n{item}', 'n{item}'@en .\n")).collect());
+    let query = "SELECT ?i { ?i :name ?name FILTER(?name IN ('n7', 'n9'@en, 'absent')) }";
+    assert_eq!(sorted(numbers(&cluster, query)), [7, 9]);
+    assert!(stages(&cluster, query).iter().all(|(steps, _)| !steps.contains("filter")));
+}
+
+#[test]
 fn rows_are_ruled_out_before_they_multiply() {
     const ITEMS: usize = 8_000;
     let cluster = Cluster::builder().nodes(1).flag("--shards=4").start();

@@ -239,6 +239,7 @@ impl Origins {
             Kind::Union(branches) => branches.iter().for_each(|branch| self.visit(branch)),
             Kind::Optional { left, right, .. } => [left, right].into_iter().for_each(|side| self.visit(side)),
             Kind::Minus { left: input, .. } | Kind::Filter { input, .. } => self.visit(input),
+            Kind::Values { only_chooses: true, .. } => {}
             Kind::Values { .. } | Kind::Service(_) | Kind::Construct { .. } => {
                 self.computed.extend(plan.vars.iter());
             }

@@ -95,6 +95,8 @@ pub enum Kind {
     Values {
         vars: Vec<Var>,
         rows: Vec<Vec<Option<usize>>>,
+        /// Whether it only chooses among the objects of a triple pattern, and so leaves the order of pages as it is.
+        only_chooses: bool,
     },
     Closure(Box<Closure>),
     Service(Box<Service>),
@@ -387,7 +389,7 @@ impl Plan {
                     )
                 })
             }
-            Kind::Values { vars, rows } => {
+            Kind::Values { vars, rows, .. } => {
                 let full = (0..vars.len()).filter(|&column| rows.iter().all(|row| row[column].is_some()));
                 let set: VarSet = vars.iter().copied().collect();
                 (set.clone(), full.map(|column| vars[column]).collect(), set)

@@ -197,7 +197,7 @@ impl Planner<'_> {
             Kind::Group(group) => {
                 Box::pin(async move { self.group(input, group, &mut Pushdown::none(required)).await })
             }
-            Kind::Values { vars, rows } => {
+            Kind::Values { vars, rows, .. } => {
                 Box::pin(self.join_fragments(input, self.values(vars, rows), required))
             }
             Kind::Service(service) => Box::pin(self.service(input, service, &plan.vars, required)),

@@ -313,7 +313,7 @@ impl Statistics<'_> {
                 }
                 all
             }
-            Kind::Values { vars, rows } => Atom::given(rows.len() as f64, vars),
+            Kind::Values { vars, rows, .. } => Atom::given(rows.len() as f64, vars),
             Kind::Closure(closure) if plan.vars.iter().count() < 2 && closure.subject != closure.object => {
                 only_rows(CLOSURE_REACH)
             }
