@@ -127,7 +127,7 @@ The store does not know them. It takes a stored term's bucket from its id, and i
 
 ## Statistics
 
-No shard is a fair sample now. Asking all shards takes 266 messages, and on 399 nodes each node's cache is nearly always cold. So counts go through [a keeper](../crates/exec/src/dispatch/census.rs), are kept longer the larger they are,
+No shard is a fair sample now. Asking all shards takes 266 messages, and on 399 nodes each node's cache is nearly always cold. So counts go through [a keeper](../crates/exec/src/dispatch/census/mod.rs), are kept longer the larger they are,
 and come 256 at a time. The first 300 queries of a cluster took about 50 messages each for statistics, and the next 300 took under 2. A range of numbers is sampled on the predicate's fullest shard.
 
 ## What remains

@@ -486,7 +486,7 @@ pub(crate) struct FindTerms {
 }
 
 /// Asks for the entries under each prefix, and the distinct values of the next column.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Estimate {
     pub target: Target,
     pub prefixes: Vec<(Order, Vec<Id>)>,

@@ -44,10 +44,11 @@ impl Engine {
         host: impl Host,
         limits: Limits,
     ) -> Result<Arc<Self>> {
+        let worker = Worker::start(env, scheduler, peers, host, limits)?;
         Ok(Arc::new(Self {
-            worker: Worker::start(env, scheduler, peers, host, limits)?,
             constants: constants::Cache::new(env),
-            census: Census::start(env),
+            census: Census::start(&worker),
+            worker,
             planner_caches: planner::Caches::new(&env.memory),
         }))
     }

@@ -67,6 +67,10 @@ pub trait Host: Send + Sync + 'static {
     }
     /// A layout at least as new as `version`.
     fn layout(&self, version: Commit) -> BoxFuture<'_, Result<Arc<Layout>>>;
+    /// The newest commit that this node has heard of.
+    fn known_commit(&self) -> Commit {
+        0
+    }
     /// The latest stretch of snapshots that have the same quads with this predicate, if the commit log can say.
     fn unchanged(&self, predicate: Id) -> BoxFuture<'_, Option<RangeInclusive<Commit>>>;
     /// The cluster's, if they were set by the commit of any snapshot that this host has given.

@@ -107,6 +107,10 @@ impl Host for NodeHost {
         Box::pin(self.log.unchanged(predicate))
     }
 
+    fn known_commit(&self) -> Commit {
+        self.log.known_commit()
+    }
+
     fn bands(&self) -> Bands {
         self.log.layout().bands.clone()
     }
