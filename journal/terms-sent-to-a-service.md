@@ -32,4 +32,19 @@
 That grows with the pattern, so a large public endpoint needs `http.service_tags`. It is off by default, since a wrong entry loses rows. A join on nothing but a date or a double fetches the whole pattern for every few hundred rows, and gets a 400 if the endpoint cuts it.
 1,500 labels of blank nodes, which need one request, became faster at Virtuoso: 0.8 s for 11.3 s, in one run each.
 
-**What remains.** A plain string is still a binding, so an engine that matches by value could find an `xsd:token` for it. That was not tried. Nodes of the previous build send their own rows in the old way until they are upgraded.
+## Strings at an endpoint that matches by value
+
+A plain string stayed a binding. Jena 4's in-memory model finds `"x"^^xsd:token` for `"x"`, and gives `"x"` back, so that row joined.
+
+**The rule.** A string is a binding only at an endpoint that has shown that it matches terms. Equality of values is transitive, so one that matches by value finds the same solutions for `"x"^^xsd:normalizedString`.
+The first line of `VALUES` that has a string and a solution is sent again in that spelling. Unless the answer is empty, the first answer is dropped, and the strings go as text in a `FILTER`, for which the endpoint returns its own terms.
+A string with a tab or a line break needs no test, since no other type has its value.
+
+**Not chosen.** Always sending strings as text is the simplest rule, but makes every endpoint read the whole pattern for a join on an accession or a code. Repeating the pattern, once to seek and once to read the term, changes the counts wherever Jena joins other values too.
+Putting the other spelling into the first request would save a request, but Virtuoso is known to misread blocks that mix types.
+
+**Cost.** One more request for each query, node and endpoint that has joined on a string. An endpoint that refuses it, or really holds that other term, is treated as one that matches by value, which is slower but right.
+
+**Measured** at Jena 4.5's in-memory model, with eleven joins on strings that it holds as `xsd:token`, `normalizedString`, `language`, `NCName` or `anyURI`. With 7c73128f nine had rows too many, and now none has.
+
+**What remains.** Nodes of the previous build send their own rows in the old way until they are upgraded.

@@ -123,6 +123,7 @@ impl Budget {
             tasks_at_work: AtomicUsize::new(0),
             service_requests,
             longest_answers: Mutex::default(),
+            may_match_by_value: Mutex::default(),
         })
     }
 
@@ -250,6 +251,8 @@ pub(crate) struct Share {
     pub service_requests: Semaphore,
     /// How many solutions each `SERVICE` has given at once, by a hash of its IRI.
     pub longest_answers: Mutex<rustc_hash::FxHashMap<u128, usize>>,
+    /// Whether each `SERVICE` that was tried may match strings by value, by the same hash.
+    pub may_match_by_value: Mutex<rustc_hash::FxHashMap<u128, bool>>,
 }
 
 impl Share {

@@ -125,6 +125,41 @@ fn a_value_joins_by_the_spelling_that_the_endpoint_gives_back() {
 }
 
 #[test]
+fn a_string_joins_with_no_token_at_an_endpoint_that_matches_by_value() {
+    // As Jena 4's in-memory model does, it finds any string of the same value for a binding, and gives the binding back.
+    let (own_terms, _) =
+        endpoint(":a :p 'x' . :b :p 'x'^^xsd:token . :c :p 'y'^^xsd:token .", &[], usize::MAX);
+    let (values, _) = endpoint(
+        ":a :p 'x', 'x'^^xsd:normalizedString . :b :p 'x', 'x'^^xsd:normalizedString . :c :p 'y', 'y'^^xsd:normalizedString .",
+        &[],
+        usize::MAX,
+    );
+    let by_value = web_server(move |Visit { body, mut socket, .. }| {
+        let has = |word: &[u8]| body.windows(word.len()).any(|it| it == word);
+        let url = if has(b"VALUES") && !has(b"UNDEF") { &values } else { &own_terms };
+        let answer = ureq::post(url).send(&body[..]).unwrap().body_mut().read_to_string().unwrap();
+        write!(socket, "HTTP/1.0 200 OK\r\nContent-Type: application/sparql-results+json\r\n\r\n{answer}")
+            .ok();
+    }) + "/";
+    let cluster = node_beside(&by_value);
+    for (values, rows) in [("'x'", 1), ("'y'", 0), ("'x' 'y' 'z' :x", 1), ("'x'^^xsd:token 'y'", 1)] {
+        let join = format!("VALUES ?l {{ {values} }} SERVICE <{by_value}> {{ ?s :p ?l }}");
+        assert_eq!(count(&cluster, &join), rows, "{join}");
+    }
+}
+
+#[test]
+fn an_endpoint_that_matches_terms_gets_strings_as_bindings_and_is_tried_once() {
+    let data = String::from_iter((0..600).map(|n| format!(":s{n} :p '{n}', '{n}'^^xsd:token . ")));
+    let (url, queries) = endpoint(&data, &[], usize::MAX);
+    let values = String::from_iter((0..600).map(|n| format!("'{n}' ")));
+    let join = format!("VALUES ?l {{ {values} }} SERVICE <{url}> {{ ?s :p ?l }}");
+    assert_eq!(count(&node_beside(&url), &join), 600);
+    let sent = String::from_iter(queries.try_iter());
+    assert_eq!((sent.matches("normalizedString").count(), sent.contains("STR(")), (1, false));
+}
+
+#[test]
 fn an_iri_with_dot_segments_is_sent_as_text() {
     let iris = ["<http://e/x/../a>", "<http://e/./a>", "<http://e/a/.?q>", "<http://e/a>"];
     let (url, queries) = endpoint(&format!(":s :p {} .", iris.join(", ")), &[], usize::MAX);

@@ -16,6 +16,7 @@ mod graph;
 mod graph_filter;
 mod join;
 mod matching;
+mod matching_by_value;
 mod nested;
 mod parts;
 mod rank;

@@ -82,15 +82,20 @@ async fn ends_at(site: &dyn Site, endpoint: &str, request: &Request, len: usize)
 
 /// What an answer has for one variable.
 #[derive(Default)]
-struct Column {
-    rows: usize,
+pub(super) struct Column {
+    pub rows: usize,
     bound: usize,
     /// The last value.
     number: Option<usize>,
 }
 
 /// `None` if the endpoint fails.
-async fn column(site: &dyn Site, endpoint: &str, query: String, name: &str) -> Result<Option<Column>> {
+pub(super) async fn column(
+    site: &dyn Site,
+    endpoint: &str,
+    query: String,
+    name: &str,
+) -> Result<Option<Column>> {
     let (mut grant, mut column) = (site.grant(), Column::default());
     let reserve = &mut |bytes| grant.reserve_required(bytes, "the answer of a SERVICE");
     let mut pieces = site.federation()?.select(endpoint, query, vec![name.to_owned()], reserve);

@@ -17,7 +17,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::row_caps::{Request, require_whole};
 use super::service_values::{Narrowing, RequestTerms, TagCase, Values};
-use super::{Rows, Site, once, paced, read};
+use super::{Rows, Site, matching_by_value, once, paced, read};
 use crate::budget::SERVICE_REQUESTS_MAX;
 use crate::physical::Call;
 use crate::rows::{Batch, Buffer};
@@ -225,21 +225,49 @@ async fn request_in_turn(site: &dyn Site, sent: &Sent<'_>) -> Result<Buffer> {
 
 /// Joins the rows with their endpoint's solutions. The result can spill.
 async fn request(site: &dyn Site, sent: &Sent<'_>) -> Result<Buffer> {
-    let Sent { endpoint, remote, rows, ref values, ref numbers } = *sent;
-    let endpoint = endpoint.ok_or_else(|| {
+    let endpoint = sent.endpoint.ok_or_else(|| {
         Error::Invalid("the variable after SERVICE is bound to something other than an IRI".into())
     })?;
+    let mut has_answered = false;
+    if matching_by_value::known(site, endpoint) != Some(true) {
+        match join_answer(site, endpoint, sent, &sent.values).await? {
+            (_, Some(test))
+                if matching_by_value::known(site, endpoint) != Some(false)
+                    && matching_by_value::test(site, endpoint, &test).await? =>
+            {
+                has_answered = true
+            }
+            (found, _) => return Ok(found),
+        }
+    }
+    match join_answer(site, endpoint, sent, &sent.values.with_strings_as_text()).await {
+        // It has solutions to give, so `SILENT` must not go on without them.
+        Err(Error::Invalid(why)) if has_answered => Err(Error::Capped(why)),
+        outcome => Ok(outcome?.0),
+    }
+}
+
+/// Sends the rows as these `values`. If a string has found a solution, it also gives the request that shows whether
+/// that was [by value](matching_by_value).
+async fn join_answer(
+    site: &dyn Site,
+    endpoint: &str,
+    sent: &Sent<'_>,
+    values: &Values<'_>,
+) -> Result<(Buffer, Option<Request>)> {
+    let Sent { remote, rows, ref numbers, .. } = *sent;
     // A term is fetched once, but written out for each row that has it.
     let (mut grant, row_number) = (site.grant(), row_number_name(&remote.pattern));
     let bytes = REQUEST_COPIES * values.text_bytes(numbers) + ROW_BYTES * numbers.len();
     grant.reserve_required(bytes, "a request to a SERVICE")?;
     let narrowing = values.narrowing(numbers, &row_number);
-    let (query, names) = query(site, remote, &narrowing, &row_number);
+    let (request, names) = query(site, remote, &narrowing, &row_number);
+    let (mut are_lines_tried, mut equal_in_value) = (vec![false; narrowing.lines.len()], None);
     let (partners, mut found, width) =
         (Partners::new(sent, &narrowing.lines), site.buffer(), remote.columns.len());
     let mut answer_grant = site.grant();
     let reserve = &mut |bytes| answer_grant.reserve_required(bytes, "the answer of a SERVICE");
-    let mut pieces = site.federation()?.select(endpoint, query.text(), names, reserve);
+    let mut pieces = site.federation()?.select(endpoint, request.text(), names, reserve);
 
     let (mut piece_grant, batch_rows, mut solutions) = (site.grant(), site.batch_rows(0), 0);
     let blanks = RemoteBlanks::new(endpoint, &remote.pattern);
@@ -267,6 +295,9 @@ async fn request(site: &dyn Site, sent: &Sent<'_>) -> Result<Buffer> {
             let line = line.ok_or_else(|| {
                 Error::Invalid(format!("{endpoint} did not keep to the VALUES it was sent"))
             })?;
+            if equal_in_value.is_none() && !std::mem::replace(&mut are_lines_tried[line], true) {
+                equal_in_value = values.equal_in_value(&narrowing, line);
+            }
             ours.extend_from_slice(partners.of(line, &ids[solution * width..][..width]));
             theirs.resize(ours.len(), solution);
             if ours.len() >= batch_rows || solution + 1 == answer.rows {
@@ -283,8 +314,9 @@ async fn request(site: &dyn Site, sent: &Sent<'_>) -> Result<Buffer> {
     site.count_spill(&found);
     drop(pieces);
     drop((answer_grant, piece_grant));
-    require_whole(site, endpoint, &query, solutions).await?;
-    Ok(found)
+    require_whole(site, endpoint, &request, solutions).await?;
+    let test = |values| Request { group: format!("{{ {values}{{ {} }} }}", remote.pattern), ..request };
+    Ok((found, equal_in_value.map(test)))
 }
 
 /// Finds the rows that a solution may join, so that it is not compared with every row of its line.

@@ -19,6 +19,8 @@ const REQUEST_TEXT_BYTES_MAX: usize = 1 << 20;
 const STAND_IN: &str = "<urn:hexad:blank-node>";
 const XSD: &str = "http://www.w3.org/2001/XMLSchema#";
 const XSD_STRING: &str = "<http://www.w3.org/2001/XMLSchema#string>";
+/// Has the value of any string without a tab or a line break. The other types of strings have no further values.
+const XSD_NORMALIZED_STRING: &str = "<http://www.w3.org/2001/XMLSchema#normalizedString>";
 /// Each string doubles its row, since it has two spellings. Further ones are not sent.
 const ROW_STRINGS_MAX: usize = 2;
 /// From this length on, Virtuoso matches a string under both spellings in a block of several rows.
@@ -143,6 +145,8 @@ pub(super) struct Narrowing {
     pub filters: String,
     /// The rows that each line of the `values` stands for. Without those, all rows are on one line.
     pub lines: Vec<Vec<u32>>,
+    /// The variables of the `values`.
+    bound: Vec<Var>,
 }
 
 /// Rows that go to one endpoint.
@@ -153,6 +157,7 @@ pub(super) struct Values<'a> {
     /// The columns whose values may be sent.
     keys: Vec<&'a RemoteColumn>,
     tag_case: Option<TagCase>,
+    binds_strings: bool,
 }
 
 impl<'a> Values<'a> {
@@ -163,12 +168,17 @@ impl<'a> Values<'a> {
         tag_case: Option<TagCase>,
     ) -> Self {
         let keys = remote.columns.iter().filter(|it| remote.takes_values && rows.get(it.var).is_some());
-        Self { rows, terms, keys: keys.collect(), tag_case }
+        Self { rows, terms, keys: keys.collect(), tag_case, binds_strings: true }
     }
 
     /// For a request of this many rows, which may be too many to give each label a block of its own.
     pub fn in_single_request(self, len: usize) -> Self {
         Self { tag_case: self.tag_case.filter(|_| len <= REQUEST_BRANCHES_MAX), ..self }
+    }
+
+    /// For an endpoint that [matches strings by value](super::matching_by_value).
+    pub fn with_strings_as_text(&self) -> Self {
+        Self { binds_strings: false, ..self.clone() }
     }
 
     pub fn has_keys(&self) -> bool {
@@ -186,7 +196,12 @@ impl<'a> Values<'a> {
 
     fn cell(&self, key: &RemoteColumn, row: u32) -> Cell {
         let of_term = |term: TermRef<'_>| {
-            let sent_as = SentAs::of(term.parts(), self.tag_case);
+            let sent_as = match SentAs::of(term.parts(), self.tag_case) {
+                SentAs::Binding if !self.binds_strings && matches!(term.parts(), TermParts::Simple(_)) => {
+                    SentAs::Text
+                }
+                sent_as => sent_as,
+            };
             let (value_type, is_apart) = match term.parts() {
                 TermParts::Iri(_) => (ValueType::Iri, false),
                 TermParts::Blank(_) => (ValueType::Blank, false),
@@ -278,7 +293,7 @@ impl<'a> Values<'a> {
             });
         }
         let mut narrowing = match bound.is_empty() {
-            true => Narrowing { values: String::new(), filters: String::new(), lines: vec![numbers.clone()] },
+            true => Narrowing { lines: vec![numbers.clone()], ..Narrowing::default() },
             false => self.bindings(&bound, &numbers, line_number),
         };
         narrowing.filters.extend(filtered.iter().filter_map(|key| self.text_filter(key, &numbers)));
@@ -347,7 +362,20 @@ impl<'a> Values<'a> {
             true => format!("FILTER(?{line_number} >= 0 || !sameTerm(\"a\", \"a\"^^{XSD_STRING})) "),
             false => String::new(),
         };
-        Narrowing { values, filters, lines }
+        Narrowing { values, filters, lines, bound: keys.iter().map(|key| key.var).collect() }
+    }
+
+    /// The line at this `position` alone, with other terms of the same values in the place of its strings. `None` if it
+    /// has no string for which there is such a term.
+    pub fn equal_in_value(&self, narrowing: &Narrowing, position: usize) -> Option<String> {
+        let keys = Vec::from_iter(self.keys.iter().copied().filter(|key| narrowing.bound.contains(&key.var)));
+        let row = *narrowing.lines[position].first()?;
+        let Line { mut texts, mut strings, .. } = self.line(&keys, row);
+        let is_normalized = |term: TermRef<'_>| matches!(term.parts(), TermParts::Simple(text) if !text.contains(['\t', '\n', '\r']));
+        strings.retain(|&column| self.inspect(keys[column], row, is_normalized) == Some(true));
+        strings.iter().for_each(|&column| texts[column].extend(["^^", XSD_NORMALIZED_STRING]));
+        let names = String::from_iter(keys.iter().map(|key| format!("?{} ", key.name)));
+        (!strings.is_empty()).then(|| format!("VALUES ({names}) {{ ({}) }}\n", texts.join(" ")))
     }
 
     fn line(&self, keys: &[&RemoteColumn], row: u32) -> Line {
