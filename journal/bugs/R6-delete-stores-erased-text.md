@@ -31,3 +31,17 @@ A lost delete is worse than text that needs a second purge, so the whole commit 
 
 **The wrong guess** was that a removal which finds nothing means nothing. It may be left out only if the triple is in no snapshot that a revert could bring back, that is, in none since the purge.
 A term without an id shows that, but a number, a date or an empty graph does not. A third fix must ask the kept history, and not only the latest snapshot.
+
+## A third design, not built
+
+The rule would be: after a purge, a removal is left out if its quad, or its graph, has no entry in any kept snapshot. That is safe for reverts, since a revert brings back only what some kept snapshot has. It was weighed in three places, and none closes the family.
+
+| who asks the history | why not |
+| --- | --- |
+| The node that takes the update | No scan gives "in any kept snapshot", and no ordering begins with the graph, so each `DROP` would read all of history. The answer must still hold at the commit, so every `DELETE DATA` of a number becomes a read that can conflict. For a graph that the token may write but not read, that conflict tells of hidden writes, and without it a delete is lost. |
+| The log's leader | It knows only recent terms and commits. An inline value has no entry in a dictionary whose absence it could check. |
+| The replica, as it applies the delete | It can tell exactly, and nothing can race with it. But by then the log has stored the entry with the value or the name, and has numbered the name. |
+
+A limited token's large update has a further obstacle, which is the same under any rule: whether its deletes were left out must not show in its counts, its conflicts or its list of commits.
+
+So R6 stays. It stores only what a request has sent again after the purge, and a second purge erases that. Both fixes so far traded it for something worse.
