@@ -191,7 +191,7 @@ The tables further down give the state at 7c73128f. These rows replace theirs.
 ## Leads
 
 - **By reading:** one silent replica delays a full disk's relief. A waiting retired replica may keep later loads' files. A quota may stop a voter as a lack of inodes did.
-- **By reading:** a slow body whose key was just refused gets a 504. If a recovery loses the note that named an erased graph, its id is used again and a second purge follows, a prefix token may see the times and authors of the second graph's commits.
+- **By reading:** a slow body whose key was just refused gets a 504.
 - After a purge, a node with an empty disk answers 503 while it copies.
 - Virtuoso answers `true` and `7.25e0` as other terms, which do not join ours. The manual says to compare them by value.
 - Writes now stall if a voter has no file descriptors left. `hexad certificates` cannot parse an Ed25519 authority with a multi-valued name.

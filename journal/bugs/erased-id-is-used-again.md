@@ -25,7 +25,9 @@ so `hexad log` listed the two old commits under that IRI.
 
 **Cost.** A report decodes the label of every blank node once more. That was not measured.
 
-**What is left,** by reading. If the note that named an erased graph is itself lost, its id can be used again, and no list is wrong. But a [mark](S13-purge-empties-a-tokens-log.md) for that id may remain.
-If the id goes to a graph that a later purge erases, a token whose prefix matched the first graph then sees the times and authors of the second one's commits.
+**A mark for the id.** If the note that named an erased graph is itself lost, its id can be used again, and no list is wrong. But a [mark](S13-purge-empties-a-tokens-log.md) for that id may remain.
+If the id goes to a graph that a later purge erases, a token whose prefix matched the first graph then saw the times and authors of the second one's commits.
+That was reproduced by losing the Raft snapshot. A mark now holds only for the commits between two recoveries, within which no id is given out twice. So earlier marks no longer count for commits after a recovery, which `complete_after` allows for.
+The test is `a_token_sees_no_commit_to_a_hidden_graph_that_has_got_the_id_of_an_erased_one`.
 
 **Tests.** recover: `the_id_of_an_erased_graph_names_no_other_after_a_recovery_from_a_damaged_log` and `…_without_the_raft_snapshot`. None has a later entry or a damaged store as the only place that names the id.

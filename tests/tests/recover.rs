@@ -1343,6 +1343,50 @@ fn assert_an_erased_id_is_not_used_again(is_snapshot_lost: bool) {
     assert_eq!(log.matches(&other).count(), 1, "{log}");
 }
 
+#[test]
+fn a_token_sees_no_commit_to_a_hidden_graph_that_has_got_the_id_of_an_erased_one() {
+    let (builder, admin) = Cluster::builder().nodes(1).asking_for_tokens();
+    let mut cluster = builder.start();
+    cluster.token = Some(admin);
+    let made = cluster.hexad(&[
+        "token",
+        "create",
+        "lab",
+        "--role=read",
+        "--read-graph=urn:lab:*",
+        "--endpoint",
+        cluster.url(1),
+    ]);
+    let reader = String::from_utf8(made.stdout).unwrap().trim().to_owned();
+    let fill_and_erase = |cluster: &Cluster, graph: &str| {
+        cluster.update(1, &format!("INSERT DATA {{ GRAPH <{graph}> {{ <urn:a> <urn:b> 1 }} }}")).ok();
+        cluster.update(1, &format!("DROP GRAPH <{graph}>")).ok();
+        order(cluster, 1, &["purge"]);
+    };
+    let listed = |cluster: &Cluster| {
+        let request = Request::new("GET", format!("{}/log", cluster.url(1)));
+        let page = request.header("Authorization", &format!("Bearer {reader}")).send().ok().json();
+        page["commits"].as_array().unwrap().len()
+    };
+    cluster.update(1, "INSERT DATA { <urn:a> <urn:b> 1 }").ok();
+    fill_and_erase(&cluster, "urn:lab:1");
+    assert_eq!(listed(&cluster), 2);
+    write(&cluster, 1, 0);
+    sync_stores(&cluster);
+    write(&cluster, 1, 1);
+    let node = cluster.status().remove(0);
+    cluster.kill(1);
+    edit_log_file(&node, "base", |snapshot| snapshot.fill(0));
+
+    recover(&cluster, &["--roll-back", "--give-up-absent"]).unwrap();
+    fs::remove_dir_all(node.data_dir.join("before-recovery")).unwrap();
+    cluster.up();
+    fill_and_erase(&cluster, &iri_in_bucket_of("urn:lab:1"));
+    assert_eq!(listed(&cluster), 0);
+    fill_and_erase(&cluster, "urn:lab:2");
+    assert_eq!(listed(&cluster), 2);
+}
+
 /// The numbers that follow the word `commit` or `commits`, up to the end of its clause.
 fn commits_named_in(text: &str) -> Vec<u64> {
     let clauses =

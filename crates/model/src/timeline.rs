@@ -197,6 +197,13 @@ impl Timeline {
         CommitNumber(jump.map_or(commit, |jump| jump.number.0 + (commit - jump.commit)))
     }
 
+    /// The number of the first commit after the last recovery or restore before this one. Either may give out an erased id
+    /// again, so the two together name one term for good.
+    pub fn epoch_of(&self, commit: Commit) -> CommitNumber {
+        let start = self.jumps.iter().rfind(|jump| jump.commit <= commit && !jump.is_drawn);
+        self.number_of(start.map_or(1, |jump| jump.commit))
+    }
+
     /// A number that this history has hardly reached, if it is known up to `commit`. It is no less than the time, and moves with
     /// that even while it is ahead, since nothing else tells apart two recoveries of the same folders.
     pub fn number_far_beyond(&self, commit: Commit, now_unix_us: u64) -> CommitNumber {

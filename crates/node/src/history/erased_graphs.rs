@@ -3,7 +3,7 @@
 //! Before a purge erases such a name, it stores a [`Mark`] for each prefix of a token, and each [rule of a JWT](super::jwt_rules):
 //! a term that is made from that and the graph's id. A mark is found by its text, so nothing has to point to it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::BoxFuture;
 use hexad_log::Notes;
@@ -39,9 +39,9 @@ pub(super) enum Mark {
 }
 
 impl Mark {
-    /// A backup carries marks, and after its restore an erased id may be another graph's. The `first` commit's number is new then.
-    fn of_graph(stem: &[u8], graph: Id, first: CommitNumber) -> Self {
-        Self::OfGraph(hash(&[&first.0.to_le_bytes()[..], stem].concat(), graph))
+    /// It holds for the commits of one [epoch](hexad_model::Timeline::epoch_of), since in another the id may be another graph's.
+    fn of_graph(stem: &[u8], graph: Id, epoch: CommitNumber) -> Self {
+        Self::OfGraph(hash(&[&epoch.0.to_le_bytes()[..], stem].concat(), graph))
     }
 
     fn of_whole_name(stem: &[u8]) -> Self {
@@ -72,15 +72,16 @@ impl Node {
         if prefixes.is_empty() && !takes_jwts || terms.is_empty() {
             return Ok(());
         }
-        let (at_least, mut graphs) = self.listed_graphs_among(terms, through).await?;
-        let first = self.log().layout().timeline.number_of(1);
-        let lengths = match takes_jwts && !graphs.is_empty() {
+        let (at_least, mut epochs) = self.listed_graphs_among(terms, through).await?;
+        epochs.retain(|_, graphs| !graphs.is_empty());
+        let lengths = match takes_jwts && !epochs.is_empty() {
             true => self.stem_lengths(at_least).await?,
             false => Vec::new(),
         };
-        while !graphs.is_empty() {
+        while let Some((epoch, mut graphs)) = epochs.pop_first() {
             let some = Vec::from_iter(graphs.iter().take(MARKS_AT_ONCE));
             graphs.remove_all(&some.iter().copied().collect());
+            epochs.extend((!graphs.is_empty()).then_some((epoch, graphs)));
             // An earlier leader's erasure may have come late.
             let (some, _) = self.partition_by_erasure(some, at_least).await?;
             // The second mark of a guess is due if the first is stored.
@@ -88,11 +89,11 @@ impl Node {
             let add = |id, name: TermRef<'_>| {
                 let TermParts::Iri(name) = name.parts() else { return true };
                 let matching = prefixes.iter().filter(|&prefix| name.starts_with(prefix));
-                marks.extend(matching.map(|prefix| Mark::of_graph(prefix.as_bytes(), id, first)));
+                marks.extend(matching.map(|prefix| Mark::of_graph(prefix.as_bytes(), id, epoch)));
                 let whole = format!("{name}{NAME_END}").into_bytes();
                 for stem in lengths.iter().filter_map(|&length| whole.get(..length)) {
                     let rule = Mark::of_jwt(stem);
-                    guesses.push((rule, Mark::of_graph(stem, id, first)));
+                    guesses.push((rule, Mark::of_graph(stem, id, epoch)));
                     guesses.extend((stem == whole).then(|| (rule, Mark::of_whole_name(stem))));
                 }
                 true
@@ -105,12 +106,18 @@ impl Node {
         Ok(())
     }
 
-    /// With a commit by which all of them were made.
-    async fn listed_graphs_among(&self, terms: &IdSet, through: Commit) -> Result<(Commit, IdSet)> {
+    /// By the epochs that list them, and with a commit by which all of them were made.
+    async fn listed_graphs_among(
+        &self,
+        terms: &IdSet,
+        through: Commit,
+    ) -> Result<(Commit, BTreeMap<CommitNumber, IdSet>)> {
         let (at_least, mut notes) = self.latest_notes(through, Instant::now() + APPEND_TIMEOUT).await?;
-        let (mut graph_list, mut found) = (notes.graph_list, IdSet::default());
+        let (mut graph_list, mut epochs) = (notes.graph_list, BTreeMap::<_, IdSet>::new());
+        let layout = self.log().layout();
         loop {
             for (commit, note) in notes.latest().iter().rev() {
+                let found = epochs.entry(layout.timeline.epoch_of(*commit)).or_default();
                 for target in &note.graphs {
                     if let GraphTarget::One(id) = *target
                         && terms.contains(id)
@@ -127,15 +134,16 @@ impl Node {
                     }
                 }
             }
-            let Some((_, page)) = notes.page_towards(Commit::MAX) else { return Ok((at_least, found)) };
+            let Some((_, page)) = notes.page_towards(Commit::MAX) else { return Ok((at_least, epochs)) };
             notes = self.read_page(page, at_least, Notes::of_page).await?;
         }
     }
 
-    /// Those of the `erased` graphs that are known to have been `readable`.
+    /// Those of the `erased` graphs of one `epoch` that are known to have been `readable`.
     pub(super) async fn readable_among_erased(
         &self,
         erased: &[Id],
+        epoch: CommitNumber,
         readable: &AllowedGraphs,
         at_least: Commit,
     ) -> Result<FxHashSet<Id>> {
@@ -147,11 +155,11 @@ impl Node {
         let of_name = |name: &String| Mark::of_whole_name(name.as_bytes());
         let erased_names = self.stored_marks(names.iter().map(of_name), at_least).await?;
         names.retain(|name| erased_names.contains(&of_name(name)));
-        let (mut marked, first) = (FxHashSet::default(), self.log().layout().timeline.number_of(1));
+        let mut marked = FxHashSet::default();
         for stem in prefixes.into_iter().chain(names) {
             for graphs in erased.chunks(MARKS_AT_ONCE) {
                 let marks =
-                    Vec::from_iter(graphs.iter().map(|&id| Mark::of_graph(stem.as_bytes(), id, first)));
+                    Vec::from_iter(graphs.iter().map(|&id| Mark::of_graph(stem.as_bytes(), id, epoch)));
                 let stored = self.stored_marks(marks.iter().copied(), at_least).await?;
                 marked
                     .extend(graphs.iter().zip(marks).filter(|(_, it)| stored.contains(it)).map(|(id, _)| id));

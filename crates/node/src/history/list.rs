@@ -1,5 +1,6 @@
 //! Listing the commits from their [notes](hexad_log::Notes), newest first.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use hexad_log::{CommitNote, Notes, Outcome, Record};
@@ -137,9 +138,14 @@ impl Node {
                 (first..end).contains(commit) && filter.wants_author_of(note)
             };
             let wanted = Vec::from_iter(notes.latest().iter().rev().filter(is_wanted));
-            let targets = Vec::from_iter(wanted.iter().flat_map(|(_, note)| &note.graphs).copied());
-            let names = self.graph_names(&targets, &filter.readable, through).await?;
+            let mut names = BTreeMap::new();
+            for some in wanted.chunk_by(|a, b| timeline.epoch_of(a.0) == timeline.epoch_of(b.0)) {
+                let targets = Vec::from_iter(some.iter().flat_map(|(_, note)| &note.graphs).copied());
+                let epoch = timeline.epoch_of(some[0].0);
+                names.insert(epoch, self.graph_names(&targets, epoch, &filter.readable, through).await?);
+            }
             for (commit, note) in wanted {
+                let epoch = timeline.epoch_of(*commit);
                 let mut listed = ListedCommit {
                     commit: timeline.number_of(*commit),
                     time: SystemTime::UNIX_EPOCH + Duration::from_millis(note.unix_ms),
@@ -150,10 +156,10 @@ impl Node {
                     has_erased_graphs: false,
                     has_readable_erased_graphs: false,
                 };
-                listed.add(&note.graphs, &names, &filter.readable);
+                listed.add(&note.graphs, &names[&epoch], &filter.readable);
                 if note.has_more_graphs && !filter.readable.is_all() {
                     let written = WrittenGraphs::open(self, *commit, &mut graph_list, through).await?;
-                    self.add_readable(&mut listed, written, note, &filter.readable, through).await?;
+                    self.add_readable(&mut listed, written, (note, epoch), &filter.readable, through).await?;
                 }
                 if !listed.passes(filter) {
                     continue;
@@ -191,7 +197,7 @@ impl Node {
         &self,
         listed: &mut ListedCommit,
         mut written: WrittenGraphs,
-        note: &CommitNote,
+        (note, epoch): (&CommitNote, CommitNumber),
         readable: &AllowedGraphs,
         at_least: Commit,
     ) -> Result<()> {
@@ -203,7 +209,7 @@ impl Node {
             }
             let targets =
                 Vec::from_iter(graphs.into_iter().map(GraphTarget::One).filter(|it| !noted.contains(it)));
-            listed.add(&targets, &self.graph_names(&targets, readable, at_least).await?, readable);
+            listed.add(&targets, &self.graph_names(&targets, epoch, readable, at_least).await?, readable);
         }
         listed.graphs.truncate(CommitNote::GRAPHS_MAX);
         (listed.has_more_graphs, listed.may_hide_wanted) = (true, true);
@@ -257,6 +263,7 @@ impl Node {
     async fn graph_names(
         &self,
         targets: &[GraphTarget],
+        epoch: CommitNumber,
         readable: &AllowedGraphs,
         at_least: Commit,
     ) -> Result<FxHashMap<Id, GraphName>> {
@@ -264,7 +271,7 @@ impl Node {
             .iter()
             .filter_map(|target| if let GraphTarget::One(id) = target { Some(*id) } else { None });
         let (ids, erased) = self.partition_by_erasure(ids.collect(), at_least).await?;
-        let marked = self.readable_among_erased(&erased, readable, at_least).await?;
+        let marked = self.readable_among_erased(&erased, epoch, readable, at_least).await?;
         let name = |id| (id, GraphName::Erased { is_known_readable: marked.contains(&id) });
         let mut names = FxHashMap::from_iter(erased.into_iter().map(name));
         let keep = |id, name: TermRef<'_>| {
