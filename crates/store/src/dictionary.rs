@@ -4,8 +4,10 @@
 //! compared with the text. A batch is sorted first, so that it passes through each table in one direction.
 //! Layers are searched oldest first: most look-ups end there, and if a bulk load repeats a term that a
 //! writer numbered meanwhile, the id that the store had first stays the term's id.
+//! From the first run that needs the disk on, all are read at once, so a look-up waits for it four times at most.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use hexad_model::{BUCKETS, Bucket, Error, Id, Result, TermList, TermRef};
 use smallvec::SmallVec;
@@ -13,9 +15,10 @@ use smallvec::SmallVec;
 use crate::codec::{HEAD_BYTES, Symbols, TermBlock, Text};
 use crate::entry;
 use crate::file::{
-    GROUP_BLOCKS, Sweep, bucket_of_hash_key, bucket_of_term_key, hash_key, id_of_hash_entry, term_key,
+    GROUP_BLOCKS, Sweep, Table, bucket_of_hash_key, bucket_of_term_key, hash_key, id_of_hash_entry, term_key,
 };
 use crate::piece::DictionaryPiece;
+use crate::run::DictionaryRun;
 use crate::snapshot::View;
 
 /// A term key or a hash key, and the position in the caller's list that it stands for.
@@ -23,6 +26,9 @@ type Wanted = (u64, usize);
 
 /// How many more candidates than hashes a look-up gathers before it compares them.
 const SPARE_CANDIDATES: usize = 1024;
+/// Runs are read at once only while their number times that of the terms is no more. Larger batches keep the disk busy
+/// in each run.
+const SEEKS_AT_ONCE_MAX: usize = 4096;
 
 fn key_of(wanted: &Wanted) -> [u64; 3] {
     [wanted.0, 0, 0]
@@ -185,16 +191,58 @@ pub(crate) fn ids_of(
         hashes.map(|(position, hash)| (hash_key(bucket_of(position, hash), hash), position)).collect();
     missing.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| terms.get(a.1).cmp(&terms.get(b.1))));
     let mut ids = vec![None; terms.len()];
-    for run in &view.runs().dictionaries {
-        for (piece, wanted) in run.deal(&missing, |(key, _)| bucket_of_hash_key(*key)) {
-            PieceLookup::new(piece, terms, wanted, &mut ids).search(view)?;
-        }
+    let mut runs = &view.runs().dictionaries[..];
+    while !runs.is_empty() && !missing.is_empty() {
+        let is_cached = |(piece, wanted): (&DictionaryPiece, &[Wanted])| {
+            wanted.iter().all(|wanted| piece.hashes.is_cached(&key_of(wanted)))
+        };
+        let is_at_once = runs.len() > 1
+            && runs.len() * missing.len() <= SEEKS_AT_ONCE_MAX
+            && !deal_hashes(&runs[0], &missing).all(is_cached);
+        let (searched, rest) = runs.split_at(if is_at_once { runs.len() } else { 1 });
+        search_runs(view, searched, terms, &missing, &mut ids)?;
         missing.retain(|(_, position)| ids[*position].is_none());
+        runs = rest;
     }
     for (hash, position) in missing {
         ids[position] = view.memtables().find_map(|memtable| memtable.terms.id(hash, terms.get(position)));
     }
     Ok(ids)
+}
+
+fn deal_hashes<'a>(
+    run: &'a DictionaryRun,
+    wanted: &'a [Wanted],
+) -> impl Iterator<Item = (&'a DictionaryPiece, &'a [Wanted])> {
+    run.deal(wanted, |(key, _)| bucket_of_hash_key(*key))
+}
+
+/// Gives each wanted term the id that the oldest of `runs` has for it.
+fn search_runs(
+    view: &View,
+    runs: &[Arc<DictionaryRun>],
+    terms: &TermList,
+    wanted: &[Wanted],
+    ids: &mut [Option<Id>],
+) -> Result<()> {
+    let dealt = || runs.iter().flat_map(|run| deal_hashes(run, wanted));
+    if runs.len() > 1 {
+        Table::read_ahead_together(
+            dealt().flat_map(|(piece, wanted)| wanted.iter().map(|wanted| (&piece.hashes, key_of(wanted)))),
+        )?;
+    }
+    let mut gathered = Vec::new();
+    for (piece, wanted) in dealt() {
+        let mut lookup = PieceLookup::new(piece, terms, wanted);
+        lookup.gather(view, SPARE_CANDIDATES / runs.len(), &mut gathered, ids)?;
+        gathered.extend(Some(lookup).filter(|lookup| !lookup.candidates.is_empty()));
+    }
+    if runs.len() > 1 {
+        Table::read_ahead_together(gathered.iter().flat_map(|PieceLookup { piece, candidates, .. }| {
+            candidates.iter().map(|(id, _)| (&piece.terms, [term_key(*id), 0, 0]))
+        }))?;
+    }
+    gathered.iter_mut().try_for_each(|lookup| lookup.compare_candidates(ids))
 }
 
 /// Looks terms up in one piece.
@@ -203,26 +251,27 @@ struct PieceLookup<'a> {
     terms: &'a TermList,
     /// The wanted terms by hash, and within each hash by text.
     groups: Vec<&'a [Wanted]>,
-    /// For each group, how many of its terms have no id yet.
+    /// For each group, how many of its terms this piece has given no id yet.
     missing_counts: Vec<usize>,
     /// Ids that the piece lists under the hash of a group, each with that group, oldest first.
     candidates: Vec<(Id, usize)>,
-    ids: &'a mut [Option<Id>],
 }
 
 impl<'a> PieceLookup<'a> {
-    fn new(
-        piece: &'a DictionaryPiece,
-        terms: &'a TermList,
-        wanted: &'a [Wanted],
-        ids: &'a mut [Option<Id>],
-    ) -> Self {
+    fn new(piece: &'a DictionaryPiece, terms: &'a TermList, wanted: &'a [Wanted]) -> Self {
         let groups: Vec<&[Wanted]> = wanted.chunk_by(|a, b| a.0 == b.0).collect();
         let missing_counts = groups.iter().map(|group| group.len()).collect();
-        Self { piece, terms, groups, missing_counts, candidates: Vec::new(), ids }
+        Self { piece, terms, groups, missing_counts, candidates: Vec::new() }
     }
 
-    fn search(mut self, view: &View) -> Result<()> {
+    /// Finds the candidates. If they are `spare` more than the hashes, it compares them, after those of the `older` pieces.
+    fn gather(
+        &mut self,
+        view: &View,
+        spare: usize,
+        older: &mut Vec<Self>,
+        ids: &mut [Option<Id>],
+    ) -> Result<()> {
         let keys: Vec<[Id; 3]> = self.groups.iter().map(|group| key_of(&group[0]).map(Id)).collect();
         let (mut sweep, mut visits, mut hits) = (Sweep::new(), Vec::new(), Vec::new());
         while sweep.next_group(&self.piece.hashes, &keys, entry::key_of, Some(1), &mut visits)? {
@@ -240,16 +289,17 @@ impl<'a> PieceLookup<'a> {
                     self.candidates.extend(ids.map(|id| (id, group)));
                 }
                 // Usually there is one candidate for each hash, and all are compared in one pass at the end.
-                if self.candidates.len() > keys.len() + SPARE_CANDIDATES {
-                    self.compare_candidates()?;
+                if self.candidates.len() > keys.len() + spare {
+                    older.drain(..).try_for_each(|mut lookup| lookup.compare_candidates(ids))?;
+                    self.compare_candidates(ids)?;
                 }
             }
         }
-        self.compare_candidates()
+        Ok(())
     }
 
     /// Reads each candidate's text once, and gives its id to the wanted terms of that text, unless they have one.
-    fn compare_candidates(&mut self) -> Result<()> {
+    fn compare_candidates(&mut self, ids: &mut [Option<Id>]) -> Result<()> {
         let mut by_id: Vec<Wanted> = self.candidates.iter().map(|(id, _)| term_key(*id)).zip(0..).collect();
         by_id.sort_unstable();
         let (mut matches, mut text) = (vec![&[][..]; by_id.len()], Text::default());
@@ -264,8 +314,8 @@ impl<'a> PieceLookup<'a> {
             Ok(true)
         })?;
         for ((id, group), matched) in self.candidates.drain(..).zip(matches) {
-            if matched.first().is_some_and(|(_, position)| self.ids[*position].is_none()) {
-                matched.iter().for_each(|(_, position)| self.ids[*position] = Some(id));
+            if matched.first().is_some_and(|(_, position)| ids[*position].is_none()) {
+                matched.iter().for_each(|(_, position)| ids[*position] = Some(id));
                 self.missing_counts[group] -= matched.len();
             }
         }

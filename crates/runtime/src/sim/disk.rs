@@ -13,6 +13,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use super::Delays;
 use super::inode::Inode;
+use super::page_cache::PageCache;
 use crate::disk::{Access, Call, FileId, Health, OpenFile, Volume};
 use crate::{Disk, Random, Tasks};
 
@@ -90,6 +91,7 @@ struct State {
     syncs_fail: bool,
     read_faults: ReadFaults,
     writes_until_death: Option<u64>,
+    page_cache: Option<PageCache>,
 }
 
 impl SimDisk {
@@ -112,6 +114,7 @@ impl SimDisk {
             syncs_fail: false,
             read_faults: ReadFaults::None,
             writes_until_death: None,
+            page_cache: None,
         })))
     }
 
@@ -216,6 +219,13 @@ impl SimDisk {
     /// Appends fail if they would make a file longer than this, as under `ulimit -f`. The disk still seems to have room.
     pub fn set_file_bytes_max(&self, bytes: Option<usize>) {
         self.0.lock().file_bytes_max = bytes;
+    }
+
+    /// How many times in sequence `work` would wait for a device, if the operating system had none of the files in memory.
+    pub fn count_waits(&self, work: impl FnOnce()) -> usize {
+        self.0.lock().page_cache = Some(PageCache::default());
+        work();
+        self.0.lock().page_cache.take().map_or(0, |cache| cache.waits)
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -566,7 +576,8 @@ struct Handle {
 
 impl OpenFile for Handle {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let _state = self.mount.to_read()?;
+        let (mut state, range) = (self.mount.to_read()?, offset..offset + buffer.len() as u64);
+        state.page_cache.iter_mut().for_each(|cache| cache.read(id_of(&self.inode), range.clone()));
         let inode = self.inode.lock();
         if inode.is_unreadable {
             return Err(io_error());
@@ -574,6 +585,12 @@ impl OpenFile for Handle {
         let bytes = inode.bytes.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
         buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())
+    }
+
+    fn read_ahead(&self, bytes: std::ops::Range<u64>) {
+        if let Some(cache) = &mut self.mount.disk.0.lock().page_cache {
+            cache.read_ahead(id_of(&self.inode), bytes);
+        }
     }
 
     fn append(&self, bytes: &[u8]) -> io::Result<()> {

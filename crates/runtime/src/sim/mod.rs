@@ -11,6 +11,7 @@ mod delays;
 mod disk;
 mod inode;
 mod network;
+mod page_cache;
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -183,6 +183,7 @@ impl<B: Block> Sweep<B> {
         }
         self.pages.clear();
         self.current = 0;
+        located.iter().skip(1).for_each(|(index, _)| table.read_index_page_ahead(*index));
         for (index, keys) in located {
             let page = table.index_page(index)?;
             let blocks = page.lasts();

@@ -56,6 +56,11 @@ impl Directory {
         self.lasts.last().copied()
     }
 
+    /// The first page that ends at or after `key`.
+    fn position(&self, key: &Key) -> Option<usize> {
+        Some(self.lasts.partition_point(|last| precedes(last, key))).filter(|&index| index < self.len())
+    }
+
     pub(super) fn starting_at(rank: Rank) -> Self {
         Self { end: rank, ..Self::default() }
     }
@@ -251,6 +256,42 @@ impl<B: Block> Table<B> {
     fn offer(&self, index_page: &IndexPage<B>, index: usize, bytes: Vec<u8>) -> Result<Arc<Page<B>>> {
         let heap_bytes = bytes.len();
         Ok(self.cache.offer(&index_page.slots, index, B::decode(bytes)?, heap_bytes))
+    }
+
+    /// Whether the first block that ends at or after `key` takes no read.
+    pub fn is_cached(&self, key: &Key) -> bool {
+        self.index_pages.position(key).is_none_or(|index| {
+            let has_block = |page: Arc<Page<IndexPage<B>>>| {
+                page.blocks.position(key).is_none_or(|block| page.slots.get(block).is_some())
+            };
+            self.slots.get(index).is_some_and(has_block)
+        })
+    }
+
+    /// Starts fetching an index page, unless the cache has it.
+    pub(super) fn read_index_page_ahead(&self, index: usize) {
+        if self.slots.get(index).is_none() {
+            let (extent, _) = self.index_pages.pages[index];
+            self.file.read_ahead(extent.offset..extent.end());
+        }
+    }
+
+    /// Starts fetching the blocks that keys of many tables fall in. It waits for the device once, for all their index pages.
+    pub fn read_ahead_together<'a>(seeks: impl Iterator<Item = (&'a Self, Key)>) -> Result<()> {
+        let seeks = seeks.filter_map(|(table, key)| Some((table, table.index_pages.position(&key)?, key)));
+        let seeks = Vec::from_iter(seeks);
+        let by_page = || seeks.chunk_by(|a, b| std::ptr::eq(a.0, b.0) && a.1 == b.1);
+        by_page().for_each(|seeks| seeks[0].0.read_index_page_ahead(seeks[0].1));
+        for seeks in by_page() {
+            let (table, index, _) = seeks[0];
+            let (page, mut previous) = (table.index_page(index)?, None);
+            for block in seeks.iter().filter_map(|(.., key)| page.blocks.position(key)) {
+                if previous.replace(block) != Some(block) && page.slots.get(block).is_none() {
+                    table.file.read_ahead(page.extent(block).offset..page.extent(block).end());
+                }
+            }
+        }
+        Ok(())
     }
 
     /// The blocks that can still be read, in order, each with what it shares. It passes the cache by.

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use hexad_model::{GraphTarget, Id, Order, Quad, ShardChanges, Side};
+use hexad_model::{Bands, GraphTarget, Id, Order, Quad, ShardChanges, Side, Term, TermList};
 use hexad_runtime::{Env, sim};
 use hexad_store::{Cache, Groups, Question, ShardStore, Snapshot, TALLY_STEP_ENTRIES};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::model::{Quads, WHOLE, check_counts, check_order, scan, stage};
+use crate::model::{Quads, WHOLE, check_counts, check_order, id_for, scan, stage};
 
 const LOADS: u64 = 12;
 const TYPE: Id = Id(1 << Id::PAYLOAD_BITS);
@@ -173,5 +173,31 @@ fn a_step_of_a_count_ends_within_a_triple_that_many_graphs_share() {
             total += groups;
         }
         assert_eq!(total + tally.finish().len(), 100_000);
+    });
+}
+
+#[test]
+fn a_look_up_of_terms_waits_for_a_cold_disk_as_often_as_in_one_run_and_finds_the_oldest_ids() {
+    sim::run(0, async |world| {
+        let env = world.start(1);
+        let store = ShardStore::open(&env, "shard", WHOLE, &Cache::new(&env.memory)).unwrap();
+        let term = |number: u64| Term::iri(&format!("http://e/{number}"));
+        for load in 0..LOADS {
+            // Each load numbers half of the terms of the one before again.
+            let numbered = |number| (id_for(&term(number), load * 100_000 + number), term(number));
+            let terms = Vec::from_iter((load * 1_000..load * 1_000 + 2_000).map(numbered));
+            store.adopt(store.applied() + 1, &stage(&env, &Quads::default(), &terms), None).unwrap();
+        }
+        let numbers = Vec::from_iter((0..2 * LOADS).map(|step| step * 1_000 + 7));
+        let terms = Vec::from_iter(numbers.iter().map(|&number| term(number)));
+        let (terms, mut ids): (TermList, _) = (terms.iter().map(Term::as_ref).collect(), Vec::new());
+        let snapshot = store.snapshot(store.applied()).unwrap();
+        let waits = world.disk(1).count_waits(|| ids = snapshot.ids_of(&terms, &Bands::NONE).unwrap());
+        let first_id = |&number: &u64| {
+            let load = (number / 1_000).saturating_sub(1);
+            (load < LOADS).then(|| id_for(&term(number), load * 100_000 + number))
+        };
+        assert_eq!(ids, Vec::from_iter(numbers.iter().map(first_id)));
+        assert!((1..=4).contains(&waits), "{waits}");
     });
 }
