@@ -12,6 +12,7 @@
 //! raced against the next. Sources keep nothing about whom they serve.
 
 pub(crate) mod narrow;
+mod patience;
 mod relay;
 mod source;
 mod upstream;

@@ -2,10 +2,11 @@
 //!
 //! Silence alone means nothing, since the log may be idle. But queries tell a node of commits, and a source
 //! that has not delivered a commit that is known to exist is late. So an idle feed sends almost nothing, and
-//! a wanted one leaves a frozen source within a fraction of a second.
+//! a wanted one leaves a frozen source after about 15 ms.
 //!
 //! On busy machines every source is late, and a thousand replicas must not answer that by turning to the voters.
-//! So a feed that keeps meeting lateness grows patient, and goes back to a source as soon as that has caught up.
+//! So a feed's [patience](super::patience) grows until few fetches outlast it, and it goes back to a source as soon as that
+//! has caught up.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,19 +17,11 @@ use hexad_model::{Commit, NodeId, ShardId};
 use hexad_runtime::{Task, TrafficClass};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::patience::{LATE_AFTER, Patience};
 use super::{Batch, Fetch, FetchKept, FetchReply, HOLD};
 use crate::client::Shared;
 use crate::record::Trimmed;
 
-/// How long a replica's source may take over a commit that is known to exist.
-const LATE_AFTER: Duration = Duration::from_millis(150);
-/// The same for a relay's, which must be left before the replicas leave the relay.
-const RELAY_LATE_AFTER: Duration = Duration::from_millis(50);
-/// Each fetch that is late doubles the patience, until none has been for [`CALM_AFTER`].
-const DOUBLINGS_MAX: u32 = 3;
-/// Going from one voter to another adds little to their load, and an outage makes fetches late too.
-const VOTER_DOUBLINGS_MAX: u32 = 1;
-const CALM_AFTER: Duration = Duration::from_secs(5);
 /// The pauses between the questions to a source that was left.
 const RECHECK_GAP_MIN: Duration = Duration::from_millis(50);
 const RECHECK_GAP_MAX: Duration = Duration::from_secs(3);
@@ -56,8 +49,7 @@ pub(super) struct Upstream {
     ranking: (Commit, Vec<Source>),
     /// Sources that are asked last, each until its task has seen it catch up.
     left: Vec<(Source, Task<()>)>,
-    /// When a fetch was last late, and how often the patience has been doubled.
-    late: Option<(Instant, u32)>,
+    patience: Patience,
 }
 
 impl Upstream {
@@ -69,12 +61,12 @@ impl Upstream {
             takes_kept: false,
             ranking: (0, Vec::new()),
             left: Vec::new(),
-            late: None,
+            patience: Patience::of_replica(),
         }
     }
 
     pub fn of_relay(group: ShardId) -> Self {
-        Self { is_relay: true, ..Self::of_replica(group) }
+        Self { is_relay: true, patience: Patience::of_relay(), ..Self::of_replica(group) }
     }
 
     /// The next batch after `after`, from whichever source has it first.
@@ -142,14 +134,12 @@ impl Upstream {
         };
         let mut untried = sources.iter().copied().enumerate();
         let mut calls: FuturesUnordered<_> = untried.next().map(ask).into_iter().collect();
-        let doublings = self.late.filter(|(at, _)| at.elapsed() < CALM_AFTER).map_or(0, |(_, count)| count);
         let asks_relay = sources.first().is_some_and(|source| source.group.is_some());
-        let doublings = doublings.min(if asks_relay { DOUBLINGS_MAX } else { VOTER_DOUBLINGS_MAX });
-        let patience = if self.is_relay { RELAY_LATE_AFTER } else { LATE_AFTER } * (1 << doublings);
         let mut is_gone = false;
         let mut asked_leader =
             shared.leader().filter(|led| sources.first().is_some_and(|it| it.node == led.0));
         while !calls.is_empty() {
+            let patience = self.patience.get(wait, asks_relay);
             let reply = tokio::select! {
                 biased;
                 reply = calls.next() => reply,
@@ -169,6 +159,7 @@ impl Upstream {
                         if batch.is_fresh {
                             shared.note_fed();
                         }
+                        self.patience.note_delivery();
                         // One that is not fresh delivers, but late. The next may do better.
                         self.leave(shared, &sources[..rank + usize::from(!batch.is_fresh)], patience);
                         return Ok(Some(Ok(batch)));
@@ -177,7 +168,7 @@ impl Upstream {
                 Some((rank, Ok(FetchReply::Gone))) => is_gone |= sources[rank].group.is_none(),
                 Some((_, Ok(FetchReply::TooLarge(commit)))) => return Ok(Some(Err(TooLarge(commit)))),
                 Some((_, Err(_))) => {}
-                None => self.late = Some((Instant::now(), doublings + 1)),
+                None => self.patience.note_late(patience),
             }
             calls.extend(untried.next().map(ask));
         }

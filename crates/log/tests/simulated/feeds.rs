@@ -179,7 +179,7 @@ fn a_wanted_commit_gets_past_a_frozen_relay() {
         let started = Instant::now();
         cluster.log(18).expect(commit);
         replicas[18].wait_for(|&through| through >= commit).await.unwrap();
-        assert!(started.elapsed() < SECOND / 4);
+        assert!(started.elapsed() < SECOND / 25);
 
         // The replicas go back to the relay, although a voter is always a hop quicker.
         cluster.world.resume(15);

@@ -13,7 +13,8 @@ use tokio::time::timeout;
 
 /// With no more shards than this, a write seldom meets a straggler.
 const UNHEDGED_SHARDS_MAX: usize = 8;
-const FIRST_DELAY: Duration = Duration::from_millis(15);
+/// A node of a wide cluster takes too few writes to learn much. One that is too hasty has learnt after 40 calls at most.
+const FIRST_DELAY: Duration = Duration::from_millis(5);
 /// A few grains of the timers.
 const DELAY_MIN: Duration = Duration::from_millis(3);
 /// One call that is late undoes nineteen that were not.
