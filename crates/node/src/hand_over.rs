@@ -37,7 +37,21 @@ impl Node {
 
     /// Call it before an answer leaves. The node then remembers every commit which that can show, even after a crash.
     pub async fn note_shown_commits(&self) {
-        let read = self.env().net.forks().with_history(Shown::end_of);
+        self.note_appends_and(self.env().net.forks().with_history(Shown::end_of)).await;
+    }
+
+    /// The same for an answer that can show only the snapshots that were confirmed to this node, and its appends.
+    pub async fn note_snapshots_and_appends(&self) {
+        let snapshot = self.log().last_snapshot();
+        self.note_appends_and(self.env().net.forks().with_history(|it| Shown::at(snapshot, it))).await;
+    }
+
+    /// Call it when the request for such an answer arrives, so that the disk has done its part by then.
+    pub fn expect_to_show_commits(&self) {
+        self.last_commit.shown.note_ahead();
+    }
+
+    async fn note_appends_and(&self, read: Shown) {
         let (commit, term) = self.log().commit_of_appends();
         self.last_commit.shown.note(read.max(Shown { commit, term })).await;
     }

@@ -67,9 +67,16 @@ pub async fn handle(server: &Arc<Server>, router: &Router, request: Request) -> 
     } else if server.hosts.lets_in(request.headers()) {
         let (head, mut body) = request.into_parts();
         let unread = body::Lent::replace(&head.headers, &mut body);
+        let serves_data = routes::serves_data(head.uri.path());
         let handling = routes::dispatch(server, router, Request::from_parts(head, body));
+        if serves_data {
+            server.node.expect_to_show_commits();
+        }
         let response = or_problem(handling).await.into_response();
-        server.node.note_shown_commits().await;
+        match serves_data {
+            true => server.node.note_snapshots_and_appends().await,
+            false => server.node.note_shown_commits().await,
+        }
         if let Some(Ok(unread)) = unread.map(|mut unread| unread.try_recv()) {
             body::discard_meanwhile(server, &HeaderMap::new(), unread);
         }

@@ -37,14 +37,24 @@ enum Endpoint {
     Void,
 }
 
-/// `router` has the paths that serve no data.
-pub async fn dispatch(server: &Arc<Server>, router: &Router, request: Request) -> Response {
-    let endpoint = match request.uri().path() {
+fn endpoint_at(path: &str) -> Option<Endpoint> {
+    Some(match path {
         "/sparql" | "/sparql/" => Endpoint::Sparql,
         "/.well-known/void" => Endpoint::Void,
         "/store" => Endpoint::GraphStore,
         path if path.strip_prefix("/store/").is_some_and(|graph| !graph.is_empty()) => Endpoint::GraphStore,
-        _ => return router.clone().oneshot(request).await.into_response(),
+        _ => return None,
+    })
+}
+
+pub fn serves_data(path: &str) -> bool {
+    endpoint_at(path).is_some()
+}
+
+/// `router` has the paths that serve no data.
+pub async fn dispatch(server: &Arc<Server>, router: &Router, request: Request) -> Response {
+    let Some(endpoint) = endpoint_at(request.uri().path()) else {
+        return router.clone().oneshot(request).await.into_response();
     };
     if request.method() == Method::OPTIONS || request.headers().contains_key(header::ORIGIN) {
         return serve_page(server.clone(), endpoint, request).await;

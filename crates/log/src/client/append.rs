@@ -135,7 +135,7 @@ impl Delivery<'_> {
                     Ok(AppendReply::Done(outcome, news)) => {
                         shared.hear_from(leader, news);
                         shared.layout_of_appends.fetch_max(news.layout_version, Ordering::Relaxed);
-                        shared.note_commit_of_append(news);
+                        shared.note_commit_of_append(&outcome, news);
                         match outcome {
                             Outcome::Withdrawn if owns_name => {
                                 let (name, known) = new_name();

@@ -85,6 +85,7 @@ pub(crate) struct Shared {
     pub layouts: Layouts,
     layout_of_appends: std::sync::atomic::AtomicU64,
     commit_of_appends: Mutex<(Commit, u64)>,
+    last_snapshot: AtomicU64,
     pub incarnations: Incarnations,
     pub voter: Mutex<Option<Handle>>,
     /// Why the voter could not open its log when it last tried.
@@ -134,6 +135,7 @@ impl Log {
         let shared = Arc::new(Shared {
             layout_of_appends: Default::default(),
             commit_of_appends: Mutex::default(),
+            last_snapshot: AtomicU64::new(0),
             layouts: Layouts::open(&env, config.founding_layout()).await?,
             incarnations: Incarnations::open(&env).await?,
             limits: Limits::of(&env.memory),
@@ -339,6 +341,11 @@ impl Log {
         *self.0.commit_of_appends.lock()
     }
 
+    /// No snapshot that was confirmed to this node has been of a later commit. The node's history has it.
+    pub fn last_snapshot(&self) -> Commit {
+        self.0.last_snapshot.load(Ordering::Relaxed)
+    }
+
     /// What clients call a commit that an append through this node has returned. It waits for a layout that can tell.
     pub async fn number_of_appended(&self, commit: Commit) -> Result<CommitNumber> {
         let version = self.0.layout_of_appends.load(std::sync::atomic::Ordering::Relaxed);
@@ -488,9 +495,14 @@ impl Shared {
         self.layouts.hear_of(news.layout_version, node);
     }
 
-    fn note_commit_of_append(&self, news: News) {
+    fn note_commit_of_append(&self, outcome: &Outcome, news: News) {
+        let commit = match *outcome {
+            Outcome::Committed { commit, .. } => commit,
+            Outcome::Key(KeyState::Unused { .. }) => return,
+            _ => news.commit,
+        };
         let mut newest = self.commit_of_appends.lock();
-        *newest = (news.commit, news.term).max(*newest);
+        *newest = (commit, news.term).max(*newest);
     }
 
     /// Notes that a feed's source is keeping up with a leader.

@@ -213,6 +213,7 @@ async fn round(shared: &Shared, lane: Lane) -> Result<ReadPoint> {
     };
     if let Ok(point) = &point {
         shared.expect(point.commit);
+        shared.last_snapshot.fetch_max(point.commit, Ordering::Relaxed);
         shared.is_folder_empty.store(false, Ordering::Relaxed);
         // A log that has been lost since may have been part of that quorum.
         if shared.logs_lost.load(Ordering::SeqCst) == logs_lost {

@@ -3,6 +3,9 @@
 //! [`last-commit`](super::last_commit) is replaced whole, which costs too much for an answer to wait for. This one is
 //! appended to. It keeps voters on old disks from going on, and shows a recovery that a log's last entries were committed.
 //! Either file speaks for the node if the other is lost.
+//!
+//! A node hears of a commit when a majority has its entry, and may show it only two syncs later, once a majority has noted it.
+//! So a node that is being asked writes each commit as it hears of it, and its answers wait for no disk.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +14,7 @@ use hexad_model::{Commit, Epoch, History, Result};
 use hexad_runtime::{Disk, Env};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{IDENTITY_FILE, last_commit};
@@ -24,6 +27,9 @@ const FILE_BYTES_MAX: u64 = 256 << 10;
 /// A disk that takes longer holds up no further answer until it has caught up, since reads must outlast it.
 const WRITE_TIMEOUT: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// After a request, commits are noted ahead of need for this many times as long as a write takes. A quick disk saves an answer
+/// little, and so is given few writes that none may need.
+const WRITES_AHEAD: u32 = 200;
 
 /// The last commit that a client may have had from a node.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -36,6 +42,11 @@ pub(crate) struct Shown {
 impl Shown {
     pub fn end_of(history: &History) -> Self {
         Self { commit: history.through(), term: history.last_term() }
+    }
+
+    pub fn at(commit: Commit, history: &History) -> Self {
+        let term = history.terms().term_at(commit).filter(|_| commit <= history.through());
+        term.map_or_else(|| Self::end_of(history), |term| Self { commit, term })
     }
 }
 
@@ -108,12 +119,20 @@ pub(crate) struct ShownCommit {
     wanted: watch::Sender<Shown>,
     /// No answer waits for the commits up to this one: they are noted, or the disk is failing.
     released: watch::Sender<Commit>,
+    history: watch::Receiver<History>,
+    /// When the last request came, for as long as commits are noted ahead.
+    asked_at: watch::Sender<Option<Instant>>,
 }
 
 impl ShownCommit {
     /// It writes nothing until it is asked to.
     pub fn start(env: &Env, epoch: Epoch) -> Arc<Self> {
-        let this = Arc::new(Self { wanted: watch::Sender::default(), released: watch::Sender::new(0) });
+        let this = Arc::new(Self {
+            wanted: watch::Sender::default(),
+            released: watch::Sender::new(0),
+            history: env.net.forks().watch_history(),
+            asked_at: watch::Sender::default(),
+        });
         env.tasks.spawn_essential(this.clone().keep_written(env.clone(), epoch)).detach();
         this
     }
@@ -121,6 +140,11 @@ impl ShownCommit {
     /// Has `shown` noted soon.
     pub fn want(&self, shown: Shown) {
         self.wanted.send_if_modified(|wanted| shown > std::mem::replace(wanted, shown.max(*wanted)));
+    }
+
+    /// Has the commits noted that the node has heard of, and those that it hears of in the next moments.
+    pub fn note_ahead(&self) {
+        self.asked_at.send_if_modified(|at| at.replace(Instant::now()).is_none());
     }
 
     /// Returns once `shown` is noted, unless the disk is failing.
@@ -131,11 +155,39 @@ impl ShownCommit {
         }
     }
 
+    /// Waits until a commit after `noted` is wanted, or is heard of within `ahead` of a request.
+    async fn next_to_write(&self, noted: Commit, ahead: Duration) -> Shown {
+        let (mut wanted, mut asked_at, mut history) =
+            (self.wanted.subscribe(), self.asked_at.subscribe(), self.history.clone());
+        let heard_of = async {
+            loop {
+                let _ = asked_at.wait_for(Option::is_some).await.map(drop);
+                let is_behind = history.borrow().through() > noted;
+                let _ = history.wait_for(|history| history.through() > noted).await.map(drop);
+                let mut is_over = false;
+                self.asked_at.send_if_modified(|at| {
+                    is_over = at.take_if(|at| at.elapsed() > ahead).is_some();
+                    false
+                });
+                if is_behind || !is_over {
+                    return;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = wanted.wait_for(|wanted| wanted.commit > noted) => {}
+            () = heard_of => {}
+        }
+        // One write serves the later commits too.
+        let end = Shown::end_of(&self.history.borrow());
+        end.max(*self.wanted.borrow())
+    }
+
     async fn keep_written(self: Arc<Self>, env: Env, epoch: Epoch) {
-        let (mut wanted, mut noted) = (self.wanted.subscribe(), 0);
+        let (mut noted, mut ahead) = (0, Duration::ZERO);
         loop {
-            let shown =
-                *wanted.wait_for(|wanted| wanted.commit > noted).await.expect("this holds the sender");
+            let (shown, began) = (self.next_to_write(noted, ahead).await, Instant::now());
             let disk = env.disk.clone();
             let mut writing = std::pin::pin!(env.tasks.blocking(move || write(&disk, epoch, shown)));
             let outcome = match timeout(WRITE_TIMEOUT, &mut writing).await {
@@ -149,6 +201,8 @@ impl ShownCommit {
                 self.released.send_replace(Commit::MAX);
                 sleep(RETRY_PAUSE).await;
             } else {
+                // One quick write does not make a quick disk.
+                ahead = (WRITES_AHEAD * began.elapsed().min(WRITE_TIMEOUT)).max(ahead * 7 / 8);
                 noted = shown.commit;
                 self.released.send_replace(noted);
             }

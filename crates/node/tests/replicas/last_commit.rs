@@ -71,6 +71,46 @@ fn a_member_remembers_commits_after_a_second_or_a_clean_stop() {
 }
 
 #[test]
+fn a_member_that_keeps_being_asked_has_noted_a_snapshot_before_it_shows_it() {
+    for_each_seed(async |world| {
+        let (cluster, _) = write_after_copying(world).await;
+        let node = cluster.node(4);
+        let wait_for_disk = async || {
+            let began = Instant::now();
+            node.note_snapshots_and_appends().await;
+            began.elapsed()
+        };
+        world.disk(4).slow_down(Some(SECOND / 30));
+        for writes in 6..=45 {
+            node.expect_to_show_commits();
+            insert(&cluster, 1, "new", 1).await;
+            sleep(SECOND / 10).await;
+            node.log().read_commit().await.unwrap();
+            assert!(wait_for_disk().await.is_zero() || writes < 10, "at write {writes}");
+        }
+
+        // Nor does it wait for a later commit, which it has only heard of.
+        world.disk(4).stall(true);
+        let commit = cluster.insert(1, &[["<later", "<p", "<o"]]).await.unwrap();
+        node.replicas().latest_snapshot(cluster.layout().placement.shards()[1].id, commit).await.unwrap();
+        assert!(node.log().last_snapshot() >= commit || wait_for_disk().await.is_zero());
+    });
+}
+
+#[test]
+fn a_member_remembers_a_snapshot_that_it_has_shown_just_before_a_crash() {
+    for_each_seed(async |world| {
+        let (cluster, _) = write_after_copying(world).await;
+        sleep(3 * SECOND).await;
+        let old = ALL.map(|node| world.disk(node).image());
+        insert(&cluster, 1, "new", 6).await;
+        cluster.node(4).log().read_commit().await.unwrap();
+        cluster.node(4).note_snapshots_and_appends().await;
+        assert_node_four_remembers(&cluster, &old, 6).await;
+    });
+}
+
+#[test]
 fn the_note_outlasts_damage_and_is_mended_while_the_node_is_idle() {
     for_each_seed(async |world| {
         let (cluster, old) = write_after_copying(world).await;

@@ -66,6 +66,10 @@ impl Forks {
         look(&self.own.borrow())
     }
 
+    pub fn watch_history(&self) -> watch::Receiver<History> {
+        self.own.subscribe()
+    }
+
     /// Adds committed history, which must be done before the node acts on it. It fails, and adds nothing, if that is
     /// another history than the node's.
     pub fn learn(&self, history: &History) -> Result<(), Fork> {
