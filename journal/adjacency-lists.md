@@ -6,7 +6,7 @@
 | --- | --- |
 | A new format of runs, with offsets by id | Every predicate pays on disk, and every merge. Not built. |
 | An array of offsets by id | Two lines a seek, but four bytes for every id in the range, of whatever kind or shard. Not built. |
-| **[A ranked bitmap of the keys, their starts, and 32-bit values](../crates/store/src/adjacency.rs)** | Three lines, all of which can be asked for a batch ahead. Two bits an id, and four bytes an entry. Built. |
+| **[A ranked bitmap of the keys, their starts, and 32-bit values](../crates/store/src/derived/lists.rs)** | Three lines, all of which can be asked for a batch ahead. Two bits an id, and four bytes an entry. Built. |
 
 The lists are a decoded copy of one predicate of the oldest run, so they are never stale, and the younger layers are joined as before. Tombstones and old versions are left out once, when they are made.
 A replica makes them in the background once sparse seeks have cost as much as that will, in at most a third of the cache, and drops them some minutes after their last use.

@@ -22,7 +22,7 @@ Every task read the class into a bitmap again: 450,000 entries for 50,000 rows. 
 | --- | --- |
 | A class's bitmap that follows every commit | It must be right through loads, clears, repairs, splits and old snapshots. Not built. |
 | A bitmap for each run | A row would be tested against every layer. Not built. |
-| **[One bitmap for a list of runs](../crates/exec/src/operator/classes.rs),** with the memtables beside it | Runs never change, so it is never stale: it is of the snapshot's runs or it is not used. It is made again after a flush, once seeks have cost as much. Built. |
+| **[One bitmap for a list of runs](../crates/store/src/derived/classes.rs),** with the memtables beside it | Runs never change, so it is never stale: it is of the snapshot's runs or it is not used. It is made again after a flush, once seeks have cost as much. Built. |
 | Proving once that every object of a predicate is in the class | One write can end that, on any shard. Not built. |
 | Shipping only the distinct ids, and getting back those that fail | A further stage, and nine in ten ids are distinct. Not built. |
 | **[The bitmaps come to the rows](../crates/exec/src/operator/test_here.rs),** and the test runs inside the hop's merge join | Each task asks each shard whether its copy still holds, and gets what the memtables change. That is quadratic in the shards, so the planner prices the calls, and stops at 8. Built. |

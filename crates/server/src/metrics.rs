@@ -166,6 +166,11 @@ fn add_node(page: &mut Page, server: &Server) {
         "The most runs that a scan reads. It falls as loads are merged.",
         runs,
     );
+    page.gauge(
+        "hexad_derived_bytes",
+        "The part of the cache that holds lists, columns and bitmaps for frequent joins.",
+        server.node.replicas().derived_bytes(),
+    );
     let (unindexed_bytes, word_bytes) = server.node.replicas().unindexed_and_word_bytes();
     page.gauge(
         "hexad_search_index_bytes",

@@ -13,7 +13,7 @@
 use std::collections::VecDeque;
 use std::ops::Deref;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 
 use hexad_runtime::{Memory, Pool, Reservation, prefetch};
@@ -50,7 +50,8 @@ struct Inner {
     memtable_bytes: Gauge,
     unflushed_bytes: Gauge,
     count_bytes: Gauge,
-    adjacency_bytes: Gauge,
+    derived_bytes: Gauge,
+    is_scrambling: AtomicBool,
 }
 
 /// The memory of one Bloom filter.
@@ -185,7 +186,8 @@ impl Cache {
             memtable_bytes: Gauge::default(),
             unflushed_bytes: Gauge::default(),
             count_bytes: Gauge::default(),
-            adjacency_bytes: Gauge::default(),
+            derived_bytes: Gauge::default(),
+            is_scrambling: false.into(),
         }))
     }
 
@@ -195,6 +197,21 @@ impl Cache {
         let weak = Arc::downgrade(&self.0);
         self.0.memory.lend_to_cache(move || weak.upgrade().map(Self).iter().for_each(Self::repay));
         self
+    }
+
+    /// For tests: if `is_on`, three readers in four get derived structures however little those save, and the fourth gets none.
+    #[must_use]
+    pub fn scrambling(self, is_on: bool) -> Self {
+        self.0.is_scrambling.store(is_on, Relaxed);
+        self
+    }
+
+    pub(crate) fn is_scrambling(&self) -> bool {
+        self.0.is_scrambling.load(Relaxed)
+    }
+
+    pub(crate) fn memory(&self) -> &Memory {
+        &self.0.memory
     }
 
     pub(crate) fn piece_bytes_min(&self) -> u64 {
@@ -221,9 +238,13 @@ impl Cache {
         &self.0.count_bytes
     }
 
-    /// The size of the stores' adjacency lists.
-    pub(crate) fn adjacency_bytes(&self) -> &Gauge {
-        &self.0.adjacency_bytes
+    pub(crate) fn derived_gauge(&self) -> &Gauge {
+        &self.0.derived_bytes
+    }
+
+    /// The size of the stores' [derived structures](crate::Derived).
+    pub fn derived_bytes(&self) -> u64 {
+        self.0.derived_bytes.get()
     }
 
     /// Makes room for a Bloom filter, unless it is too large or filters have used up their share.

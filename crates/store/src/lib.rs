@@ -16,13 +16,13 @@
 //!
 //! Nothing here is asynchronous or starts a thread. The node decides when to flush, compact and scrub.
 
-mod adjacency;
 mod cache;
 mod clears;
 mod codec;
 mod compaction;
 mod copy;
 mod derive;
+mod derived;
 mod dictionary;
 mod diff;
 mod durability;
@@ -36,6 +36,7 @@ mod gauge;
 mod graph_subjects;
 mod id_set;
 mod manifest;
+mod member_set;
 mod memtable;
 mod piece;
 mod purge;
@@ -46,7 +47,6 @@ mod run;
 mod scan;
 mod scrub;
 mod search;
-mod settled;
 mod snapshot;
 mod sort_changes;
 mod store;
@@ -61,12 +61,14 @@ pub use codec::exercise_decoders;
 pub use compaction::{IsUpper, MergeChoice, Separation};
 pub use copy::{Checkpoint, ListedIds, PartialCopy, graphs_in, highest_ids_in};
 pub use derive::Inherited;
+pub use derived::{Class, Derived, SEEK_WORK, Unsettled};
 pub use diff::{Change, DiffPage, Losses, diff};
 pub use estimate::Estimate;
 pub use extract::{Extracted, ExtractedFiles, ExtractedPart, Extraction};
 pub use file::{DictionaryWriter, RunWriter, verify_file};
 pub use id_set::{IdPage, IdSet};
 pub use manifest::{Lineage, MANIFEST_FILE};
+pub use member_set::{Domain, MemberSet, Probe};
 pub use piece::{PIECE_BYTES_MAX, PIECE_BYTES_MIN, PIECES_SINCE};
 pub use refilter::Refilter;
 pub use repair::{
@@ -77,7 +79,6 @@ pub use retained::Retained;
 pub use scan::{Matches, Scan};
 pub use scrub::Scrub;
 pub use search::{Candidates, Indexing, SearchEstimate, Sieve};
-pub use settled::RunsVersion;
 pub use snapshot::Snapshot;
 pub use sort_changes::{ChangeCounts, ChangeSink, ChangeSort};
 pub use store::{ShardStore, Stats};

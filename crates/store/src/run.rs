@@ -19,7 +19,6 @@ use hexad_model::{Bucket, Commit, GraphTarget, Order};
 use smallvec::SmallVec;
 
 use crate::Cache;
-use crate::adjacency::SoughtPredicates;
 use crate::cache::FilterCharge;
 use crate::entry::{Key, precedes};
 use crate::file::{Rank, Summary, bucket_of_term_key};
@@ -36,7 +35,6 @@ pub(crate) struct IndexRun {
     ends: SmallVec<[(Key, Rank); 1]>,
     pub floor: Option<Key>,
     filter: OnceLock<Arc<RunFilter>>,
-    pub sought: SoughtPredicates,
 }
 
 /// A run's Bloom filter. It cannot be evicted, and counts against the cache.
@@ -73,8 +71,7 @@ impl IndexRun {
             Some((piece.table.index_pages().last()?, *end))
         });
         let filter = filter.map_or_else(OnceLock::new, OnceLock::from);
-        let sought = SoughtPredicates::default();
-        Self { order: pieces[0].order, summary, ends: ends.collect(), pieces, floor, filter, sought }
+        Self { order: pieces[0].order, summary, ends: ends.collect(), pieces, floor, filter }
     }
 
     #[inline]

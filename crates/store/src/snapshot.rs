@@ -8,6 +8,7 @@ use hexad_model::{Bands, Commit, GraphTarget, Id, Order, Quad, Result, ShardChan
 use hexad_runtime::{Memory, Pool};
 
 use crate::clears::{CLEAR_BYTES_MAX, Clears};
+use crate::derived::Shelf;
 use crate::entry::Key;
 use crate::memtable::Memtable;
 use crate::run::{IndexRun, Runs};
@@ -35,6 +36,7 @@ pub(crate) struct View {
     pub graph: Option<Id>,
     pub memory: Memory,
     pub kept_counts: Arc<KeptCounts>,
+    pub shelf: Arc<Shelf>,
 }
 
 impl View {

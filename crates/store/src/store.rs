@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::clears::ClearLog;
 use crate::compaction::Merges;
+use crate::derived::Shelf;
 use crate::durability::Durable;
 use crate::gauge::Share;
 use crate::manifest::{Lineage, MANIFEST_FILE, Manifest};
@@ -86,6 +87,7 @@ pub struct ShardStore {
     pub(crate) memory: Memory,
     pub(crate) cache: Cache,
     pub(crate) kept_counts: Arc<KeptCounts>,
+    pub(crate) shelf: Arc<Shelf>,
     pub(crate) next_run_number: AtomicU64,
     pub(crate) before_sync: Option<BeforeSync>,
     /// See [`ShardStore::set_shares_files`].
@@ -177,6 +179,7 @@ impl ShardStore {
             memory: env.memory.clone(),
             cache: cache.clone(),
             kept_counts: Arc::new(KeptCounts::new(cache)),
+            shelf: Arc::new(Shelf::new(cache)),
             next_run_number: manifest.next_run_number.into(),
             before_sync: None,
             shares_files: false.into(),
@@ -379,6 +382,7 @@ impl ShardStore {
             applied,
             horizon,
             kept_counts: self.kept_counts.clone(),
+            shelf: self.shelf.clone(),
             layers,
             overlays: Vec::new(),
             clears,

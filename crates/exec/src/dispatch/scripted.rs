@@ -20,7 +20,7 @@ use super::{
     Branch, Committed, Dispatch, EdgeCopy, EdgeSet, Estimates, Estimator, Outcome, Prefix, Relation,
     ShardLayout, Spent, Stage, Start,
 };
-use crate::operator::{Classes, Copies, Federation, GraphState, Scope, Site, Terms, Verdicts, Workspace};
+use crate::operator::{Copies, Federation, GraphState, Scope, Site, Terms, Verdicts, Workspace};
 use crate::physical::{Dataset, ENTRY, RelationId, Route, ShardIndex, Test};
 use crate::rows::{Batch, Buffer};
 
@@ -232,10 +232,6 @@ impl Site for EntrySite {
     }
 
     fn verdicts(&self) -> &Verdicts {
-        unreachable!()
-    }
-
-    fn classes(&self) -> &Classes {
         unreachable!()
     }
 

@@ -5,7 +5,6 @@
 
 mod bounds;
 mod by_type;
-mod classes;
 mod clues;
 mod coroutine;
 mod cutoff;
@@ -40,7 +39,6 @@ mod workspace;
 use hexad_model::Result;
 use hexad_sparql::Expr;
 
-pub(crate) use self::classes::{Class, Classes, Found};
 use self::coroutine::coroutine;
 pub(crate) use self::coroutine::{Rows, paced};
 pub(crate) use self::driver::Driver;

@@ -1,25 +1,28 @@
 //! A bitmap semijoin: tests many rows against one range of an index, as in `?x a :Trial`, without sorting or seeking them.
 //!
-//! The range is read into a [`MemberSet`], and each row is then one look-up. If it can, the set is made of the runs alone, and
-//! left in [the node's cache](super::Classes) for later queries. Rows of which a set cannot speak, such as the few that the
-//! memtables mention, are left to the merge join.
+//! Each row is one look-up in a [`MemberSet`]. That is [the store's](hexad_store::Snapshot::members) if it has one. Otherwise a task with many
+//! rows reads the range into a set of its own. Rows of which a set cannot speak, such as the few that the memtables mention, are
+//! left to the merge join.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use hexad_model::{Id, Result, ShardId};
 use hexad_plan::Var;
+use hexad_store::{Class, Derived, Domain, Matches, MemberSet, SEEK_WORK, Scan, Unsettled};
 
 use super::Site;
-use super::classes::{BITMAP_BYTES_PER_ROW_MAX, Class, ENTRIES_PER_ROW_MAX, Found, Making, ROWS_MIN};
 use super::graph_filter::GraphFilter;
 use super::step::Step;
 use crate::budget::Grant;
 use crate::physical::{GraphSet, Graphs, Match, Place};
-use crate::rows::{Batch, Domain, Extent, MemberSet, SievedTable, Table, select};
+use crate::rows::{Batch, Extent, SievedTable, Table, select};
 
-/// Fewer rows are sought as quickly as a set is found in the cache.
-const CACHED_ROWS_MIN: f64 = 24.0;
+/// Fewer rows are sought as quickly as a set is found in the store.
+const CACHED_ROWS_MIN: f64 = 8.0;
+/// Fewer rows are sought as quickly as any set is made.
+const ROWS_MIN: u64 = 512;
+const BITMAP_BYTES_PER_ROW_MAX: u64 = 256;
+const READ_ROWS: usize = 2_048;
 /// So many ids of a batch decide which buckets its set is of.
 const SAMPLED_IDS: usize = 32;
 /// The id, and its place in a table and in a sieve.
@@ -35,14 +38,24 @@ pub(super) struct Semijoin {
 
 /// The ids within a range that match the pattern.
 struct Members {
-    /// It means nothing while there is a `making`.
-    set: Arc<MemberSet>,
-    making: Option<Box<Making>>,
+    set: Set,
     range: Range<Id>,
     /// The ids about which the set may be wrong.
-    unsettled: Option<(SievedTable, Grant)>,
+    unsettled: Option<SievedTable>,
     has_served: bool,
     grant: Grant,
+}
+
+enum Set {
+    Stored(Derived<MemberSet>),
+    /// It means nothing while it is being read.
+    Own(MemberSet, Option<Box<Reading>>),
+}
+
+struct Reading {
+    scan: Scan,
+    matches: Matches,
+    bytes_max: u64,
 }
 
 impl Semijoin {
@@ -71,7 +84,7 @@ impl Semijoin {
             }
         }
         let Some(members) = &mut self.members else { return Ok(None) };
-        if members.making.is_some() {
+        if matches!(members.set, Set::Own(_, Some(_))) {
             let step = members.read(site, pattern, filter)?;
             self.members.take_if(|_| step.is_none());
             return Ok(step);
@@ -100,7 +113,7 @@ impl Members {
         let (shard, mut sample) = (site.snapshot().shard(), ids.iter().step_by(ids.len() / SAMPLED_IDS + 1));
         let buckets = if sample.all(|id| shard.contains(id.bucket())) { shard } else { ShardId::ALL };
         let domain = Domain { tag: ids[ids.len() / 2].tag(), buckets };
-        let class = |graph| Class { shard, order: pattern.order, prefix, graph, domain };
+        let class = |graph| Class { order: pattern.order, prefix, graph, domain };
         let rows = site.tuned(ids.len() as f64) as u64;
         let shared = match pattern.graphs {
             Graphs::Only(Some(graph)) => Self::shared(site, class(Some(graph)), var, rows)?,
@@ -113,27 +126,22 @@ impl Members {
         Self::for_task(site, class(None), ids, rows)
     }
 
-    /// The cache's set, or one that is to be made for the cache.
+    /// The store's set.
     fn shared(site: &dyn Site, class: Class, var: Var, rows: u64) -> Result<Option<Self>> {
-        let (snapshot, mut grant, mut unsettled_grant) = (site.snapshot(), site.grant(), site.grant());
-        let unsettled = snapshot.unsettled(class.order, class.prefix, (rows * ENTRIES_PER_ROW_MAX) as usize);
-        let Some(unsettled) =
-            unsettled.filter(|ids| unsettled_grant.try_reserve_spillable(ids.len() * UNSETTLED_BYTES))
+        let (snapshot, mut grant) = (site.snapshot(), site.grant());
+        let Some(set) = snapshot.members(class, rows)? else { return Ok(None) };
+        let Some(Unsettled { ids, from }) = snapshot
+            .unsettled(class, &set, (rows * SEEK_WORK) as usize)
+            .filter(|it| grant.try_reserve_spillable(it.ids.len() * UNSETTLED_BYTES))
         else {
             return Ok(None);
         };
-        let (set, making) = match site.classes().find(class, snapshot, rows)? {
-            // The cache may let go of it while the task still has it.
-            Some(Found::Set(set)) if grant.try_reserve_spillable(set.size_bytes()) => (set, None),
-            Some(Found::ToMake(making)) => (Arc::new(MemberSet::new(Domain::EMPTY)), Some(making)),
-            _ => return Ok(None),
-        };
-        let unsettled = (!unsettled.is_empty()).then(|| {
+        let unsettled = (!ids.is_empty()).then(|| {
             let mut table = Table::new(&[var]);
-            table.insert(&Batch::blank(unsettled.len()).bind([(var, unsettled)]));
-            (SievedTable::new(table), unsettled_grant)
+            table.insert(&Batch::blank(ids.len()).bind([(var, ids)]));
+            SievedTable::new(table)
         });
-        Ok(Some(Self { set, making, range: class.domain.ids(), unsettled, has_served: false, grant }))
+        Ok(Some(Self { set: Set::Stored(set), range: Id(0)..from, unsettled, has_served: false, grant }))
     }
 
     /// A set that is to be made of the whole snapshot, for the ids around `ids`, if so many `rows` alone are worth it.
@@ -145,34 +153,45 @@ impl Members {
         let range = Id(least.0.saturating_sub(margin))..Id(most.0.saturating_add(margin + 1));
         if !(domain.contains(least) && domain.contains(most))
             || (domain.position(most) - domain.position(least)) / 8 > rows * BITMAP_BYTES_PER_ROW_MAX
-            || snapshot.estimate_range(order, &prefix, range.clone())?.entries > rows * ENTRIES_PER_ROW_MAX
+            || snapshot.estimate_range(order, &prefix, range.clone())?.entries > rows * SEEK_WORK
         {
             return Ok(None);
         }
-        let making = Some(Box::new(Making::new(snapshot, order, prefix, domain, range.clone(), rows)));
-        let set = Arc::new(MemberSet::new(Domain::EMPTY));
-        Ok(Some(Self { set, making, range, unsettled: None, has_served: false, grant: site.grant() }))
+        let scan = snapshot.scan_range(order, &prefix, range.clone());
+        let reading =
+            Reading { scan, matches: Matches::default(), bytes_max: 2 * rows * BITMAP_BYTES_PER_ROW_MAX };
+        let set = Set::Own(MemberSet::new(domain), Some(Box::new(reading)));
+        Ok(Some(Self { set, range, unsettled: None, has_served: false, grant: site.grant() }))
     }
 
-    /// Takes the making a step further. `None` if it must be given up.
+    /// Takes the reading a step further. `None` if the set turns out too sparse or too large, and must be given up.
     fn read(&mut self, site: &dyn Site, pattern: &Match, filter: &mut GraphFilter) -> Result<Option<Step>> {
-        let mut making = self.making.take().expect("it is being made");
-        if !filter.is_blocked() && !making.read()? {
-            self.set = making.finish(site.classes());
+        let Set::Own(set, reading) = &mut self.set else { unreachable!("only its own set is read") };
+        let Reading { scan, matches, bytes_max } = reading.as_deref_mut().expect("it is being read");
+        if !filter.is_blocked() && !scan.next(matches, READ_ROWS)? {
+            *reading = None;
             return Ok(Some(Step::Worked));
         }
-        let making = self.making.insert(making);
-        let Some(wanted) = filter.wanted(site, &pattern.graphs, making.graphs()) else {
+        let [_, _, found, graphs] = &mut matches.columns;
+        let Some(wanted) = filter.wanted(site, &pattern.graphs, graphs) else {
             return Ok(Some(Step::Blocked));
         };
-        site.spend(making.graphs().len() / 4);
-        let fits = making.add(site.classes(), wanted, |bytes| self.grant.try_reserve_spillable(bytes));
-        Ok(fits.then_some(Step::Worked))
+        site.spend(graphs.len() / 4);
+        if !wanted.contains_all(graphs) {
+            let mut graphs = graphs.iter();
+            found.retain(|_| graphs.next().is_some_and(|graph| wanted.contains(*graph)));
+        }
+        let reserve = |bytes| bytes as u64 <= *bytes_max && self.grant.try_reserve_spillable(bytes);
+        Ok(set.change(found.iter().map(|id| (*id, true)), reserve).then_some(Step::Worked))
     }
 
     /// The rows that surely match, and those of which it cannot tell.
     fn test(&self, batch: &Batch, var: Var) -> (Vec<u32>, Vec<u32>) {
-        let (set, ids, Range { start, end }) = (&*self.set, batch.column(var), self.range.clone());
+        let set = match &self.set {
+            Set::Stored(set) => &**set,
+            Set::Own(set, _) => set,
+        };
+        let (ids, Range { start, end }) = (batch.column(var), self.range.clone());
         let covers = |id: Id| set.domain.contains(id) & (start <= id) & (id < end);
         let (mut covers_all, probe) = (true, set.probe());
         let mut kept = select(&ids, |id| {
@@ -180,7 +199,7 @@ impl Members {
             probe.contains(id)
         });
         let mut unknown = if covers_all { Vec::new() } else { select(&ids, |id| !covers(id)) };
-        unknown.extend(self.unsettled.iter().flat_map(|(table, _)| table.find(batch)).map(|(row, _)| row));
+        unknown.extend(self.unsettled.iter().flat_map(|table| table.find(batch)).map(|(row, _)| row));
         if !unknown.is_empty() {
             unknown.sort_unstable();
             unknown.dedup();

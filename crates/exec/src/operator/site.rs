@@ -8,7 +8,7 @@ use hexad_model::{Commit, Error, Hubs, Id, Result, TermRef};
 use hexad_plan::Var;
 use hexad_store::Snapshot;
 
-use super::{Classes, Copies, Federation, GraphState, Terms, Verdicts, Workspace};
+use super::{Copies, Federation, GraphState, Terms, Verdicts, Workspace};
 use crate::physical::{Dataset, RelationId, ShardIndex, Test};
 use crate::rows::{Batch, Buffer};
 
@@ -22,7 +22,6 @@ pub(crate) trait Site: Deref<Target = Workspace> + Sync {
     /// What outlives the task. Asking for it makes the node keep the attempt's state, and report its loss.
     fn graphs(&self) -> &GraphState;
     fn verdicts(&self) -> &Verdicts;
-    fn classes(&self) -> &Classes;
     fn federation(&self) -> Result<&dyn Federation>;
     /// On the whole node.
     fn tasks_running(&self) -> usize;

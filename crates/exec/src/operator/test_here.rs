@@ -9,12 +9,13 @@
 use std::sync::Arc;
 
 use hexad_model::{BUCKETS, Id, Result, ShardId};
+use hexad_store::{Domain, MemberSet};
 
 use super::Site;
 use super::step::{BoxOperator, Input, Need, Operator, Step};
 use crate::budget::Grant;
 use crate::physical::Test;
-use crate::rows::{Domain, MemberSet, select};
+use crate::rows::select;
 
 /// The members of a class at the query's snapshot, for those shards that could give them.
 pub(crate) struct Copies {

@@ -4,13 +4,11 @@ mod batch;
 mod bitmap;
 mod buffer;
 mod codec;
-mod members;
 mod order;
 mod table;
 
 pub(crate) use batch::{Batch, Notes, add};
 pub(crate) use bitmap::{Extent, RankedBitmap, select};
 pub(crate) use buffer::{Buffer, SpillFile};
-pub(crate) use members::{Domain, MemberSet};
 pub(crate) use order::{distinct, sorted_rows};
 pub(crate) use table::{SievedTable, Table, hash_rows};

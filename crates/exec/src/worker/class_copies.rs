@@ -1,7 +1,7 @@
 //! How a task gets every shard's part of a class, exactly as it is at the query's snapshot.
 //!
 //! Each task asks each shard, and names the set that its node has from before. The shard answers with its [set of the runs
-//! alone](crate::operator::Classes), unless that is the same, and with what its memtables change. So most answers are short,
+//! alone](Snapshot::members), unless that is the same, and with what its memtables change. So most answers are short,
 //! and no copy is ever trusted without its shard's word.
 
 use std::sync::Arc;
@@ -9,16 +9,15 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use hexad_model::{Id, Order, Result};
 use hexad_runtime::{Message, TrafficClass};
-use hexad_scheduler::Job;
-use hexad_store::{Matches, Snapshot};
+use hexad_store::{Class, Domain, Matches, MemberSet, Snapshot};
 use serde::{Deserialize, Serialize};
 
 use super::{Context, Worker};
 use crate::budget::SMALL_BYTES;
-use crate::operator::{Class, Copies, Found};
-use crate::physical::{GraphSet, ShardIndex, Test};
+use crate::operator::Copies;
+use crate::physical::{ShardIndex, Test};
 use crate::protocol::Target;
-use crate::rows::{Batch, Domain, MemberSet};
+use crate::rows::Batch;
 
 /// A shard's answer has this much for each row that is to be tested, at most, and no more than this in all.
 const ANSWER_BYTES_PER_ROW_MAX: usize = 64;
@@ -75,24 +74,17 @@ impl Message for SeekMembers {
 
 impl CopyClass {
     fn class(&self) -> Class {
-        let (shard, graph) = (self.target.shard, Some(self.graph));
-        Class {
-            shard,
-            order: Order::Pos,
-            prefix: self.prefix,
-            graph,
-            domain: Domain { tag: self.tag, buckets: shard },
-        }
+        let domain = Domain { tag: self.tag, buckets: self.target.shard };
+        Class { order: Order::Pos, prefix: self.prefix, graph: Some(self.graph), domain }
     }
 }
 
 pub(super) fn serve(worker: &Arc<Worker>) {
     worker.serve(|worker, call: CopyClass| {
-        worker.clone().run_call(call.target.priority, async move {
-            let snapshot = worker.read(call.target, |snapshot| Ok(snapshot.clone())).await?;
-            let copy = copy_class(&worker, &call, &snapshot).await;
-            copy.map_err(|error| worker.blame_disk(call.target.shard, error))
-        })
+        let priority = call.target.priority;
+        worker
+            .clone()
+            .run_call(priority, async move { worker.read(call.target, |it| copy_class(&call, it)).await })
     });
     worker.serve(|worker, call: SeekMembers| {
         let priority = call.target.priority;
@@ -102,33 +94,22 @@ pub(super) fn serve(worker: &Arc<Worker>) {
     });
 }
 
-async fn copy_class(worker: &Worker, call: &CopyClass, snapshot: &Snapshot) -> Result<Option<ClassCopy>> {
+fn copy_class(call: &CopyClass, snapshot: &Snapshot) -> Result<Option<ClassCopy>> {
     let Some(changes) = snapshot.changes(Order::Pos, call.prefix, call.graph, call.max_bytes / CHANGE_BYTES)
     else {
         return Ok(None);
     };
-    let set = match worker.classes.find(call.class(), snapshot, u64::from(call.rows) * SHIPPED_ROW_COST)? {
-        None => return Ok(None),
-        Some(Found::Set(set)) => set,
-        Some(Found::ToMake(mut making)) => {
-            let mut grant = worker.attempts.lock().share(call.target.attempt, &worker.budget).grant();
-            let (job, graphs) = (Job::for_call(call.target.priority), [call.graph]);
-            while making.read()? {
-                let rows = making.graphs().len();
-                if !making.add(&worker.classes, GraphSet::Among(&graphs), |bytes| {
-                    grant.try_reserve_spillable(bytes)
-                }) {
-                    return Ok(None);
-                }
-                worker.scheduler.checkpoint(&job, rows / 4).await?;
-            }
-            making.finish(&worker.classes)
-        }
+    let Some(members) = snapshot.members(call.class(), u64::from(call.rows) * SHIPPED_ROW_COST)? else {
+        return Ok(None);
     };
+    let set = members.shared();
     let (ids, weights): (Vec<_>, _) = changes.into_iter().map(|(id, adds)| (id, u64::from(adds))).unzip();
     let changes = Batch { len: ids.len(), columns: vec![(0, ids)], weights: Some(weights), notes: None };
     let fits = set.size_bytes() <= call.max_bytes;
-    Ok(fits.then(|| ClassCopy { set: (call.known != Some(set.digest())).then_some(set), changes }))
+    Ok(fits.then(|| ClassCopy {
+        set: call.known.is_none_or(|known| known != set.digest()).then_some(set),
+        changes,
+    }))
 }
 
 fn seek_members(call: &SeekMembers, snapshot: &Snapshot) -> Result<Batch> {
@@ -163,13 +144,13 @@ impl Context {
                 known: None,
                 max_bytes,
             };
-            let (class, classes) = (call.class(), &self.worker.classes);
+            let (class, classes) = (call.class(), &self.worker.class_copies);
             let known = classes.latest(class);
             let call = CopyClass { known: known.as_ref().map(|set| set.digest()), ..call };
             let Some(ClassCopy { set: sent, changes }) = self.call(shard, call).await? else {
                 return Ok(None);
             };
-            sent.iter().filter(|_| !self.is_here(shard)).for_each(|set| classes.keep(class, None, set));
+            sent.iter().filter(|_| !self.is_here(shard)).for_each(|set| classes.keep(class, set));
             let Some(mut set) = sent.or(known) else { return Ok(None) };
             let ids = changes.column(0);
             let changes = ids.iter().enumerate().map(|(row, id)| (*id, changes.weight(row) == 1));

@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 
 use super::brought::BroughtText;
 use super::{AttemptState, Worker};
-use crate::operator::{Classes, Copies, Federation, GraphState, Scope, Site, Terms, Verdicts, Workspace};
+use crate::operator::{Copies, Federation, GraphState, Scope, Site, Terms, Verdicts, Workspace};
 use crate::physical::{RelationId, ShardIndex, Test};
 use crate::protocol::{Header, Input, Target, Transfer, Usage};
 use crate::rows::{Batch, Buffer};
@@ -109,10 +109,6 @@ impl Site for Context {
 
     fn verdicts(&self) -> &Verdicts {
         &self.worker.verdicts
-    }
-
-    fn classes(&self) -> &Classes {
-        &self.worker.classes
     }
 
     fn federation(&self) -> Result<&dyn Federation> {

@@ -12,6 +12,7 @@ mod edge_copies;
 mod exchange;
 mod head;
 mod inbox;
+mod known_copies;
 mod opening;
 mod overlay;
 mod parallel;
@@ -51,7 +52,7 @@ pub(crate) use self::small_graphs::IsSmallGraph;
 pub(crate) use self::stalls::OnStall;
 use self::texts::TextCache;
 use crate::budget::{Budget, Grant, Limits, SMALL_BYTES};
-use crate::operator::{Classes, Federation, Verdicts};
+use crate::operator::{Federation, Verdicts};
 use crate::protocol::{
     AttemptId, Call, CallWithTerm, Copied, Estimate, EstimateSearch, FetchSlice, FindTerms, Finish, Free,
     Intern, IsRunning, Push, Report, ReportStall, RunCell, RunTask, STATE_EPOCH_BITS, Target, TermsOf,
@@ -84,7 +85,7 @@ pub(crate) struct Worker {
     pub(crate) scheduler: Scheduler,
     pub(crate) texts: TextCache,
     verdicts: Verdicts,
-    classes: Classes,
+    class_copies: known_copies::KnownCopies,
     pub(crate) peers: Peers,
     /// Set by whoever speaks HTTP.
     pub federation: OnceLock<Box<dyn Federation>>,
@@ -112,7 +113,7 @@ impl Worker {
             scheduler: scheduler.clone(),
             texts: TextCache::new(&env.memory),
             verdicts: Verdicts::new(&env.memory),
-            classes: Classes::new(&env.memory),
+            class_copies: known_copies::KnownCopies::new(&env.memory),
             peers: peers.clone(),
             federation: OnceLock::new(),
             host: Box::new(host),

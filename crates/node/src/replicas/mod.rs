@@ -147,7 +147,9 @@ impl Replicas {
             peers: peers.clone(),
             settings: settings.clone(),
             zone: zone.to_owned(),
-            cache: Cache::with_piece_bytes_min(&env.memory, settings.piece_bytes_min).borrowing(),
+            cache: Cache::with_piece_bytes_min(&env.memory, settings.piece_bytes_min)
+                .scrambling(settings.scramble_plans)
+                .borrowing(),
             held: RwLock::default(),
             next_generation: AtomicU64::new(generation),
             report_wanted: Notify::new(),

@@ -1,4 +1,4 @@
-//! What a replica works out ahead of its queries: counts, adjacency lists, and the Bloom filters of runs. No answer depends on having them.
+//! What a replica works out ahead of its queries: counts, derived structures, and the Bloom filters of runs. No answer depends on having them.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use hexad_store::{Refilter, ShardStore};
 use oxrdf::vocab::rdf;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Replica, Shared};
+use super::{Replica, Replicas, Shared};
 
 /// So a count that was asked for lately has no more than this much of writes to look up.
 const COUNT_UPDATE_GAP: Duration = Duration::from_secs(2);
@@ -20,6 +20,13 @@ const TOTAL_ENTRIES_MIN: u64 = 2 << 20;
 const FILTERED_ENTRIES_MIN: u64 = 64 << 10;
 /// Each large load or clear has the totals counted anew. So they rest for this many times as long as they took.
 const TOTALS_REST_TIMES: u32 = 10;
+
+impl Replicas {
+    /// The size of their [derived structures](hexad_store::Derived).
+    pub fn derived_bytes(&self) -> u64 {
+        self.0.cache.derived_bytes()
+    }
+}
 
 pub(super) async fn keep_shortcuts(
     shared: &Shared,
@@ -39,9 +46,9 @@ pub(super) async fn keep_shortcuts(
             let store = store.clone();
             check(shared.env.tasks.blocking_in_background(move || store.update_counts()).await);
         }
-        if store.has_sought_predicates() {
+        if store.has_recipes() {
             let store = store.clone();
-            check(shared.env.tasks.blocking_in_background(move || store.review_adjacency().map(drop)).await);
+            check(shared.env.tasks.blocking_in_background(move || store.review_derived().map(drop)).await);
         }
         // A bulk load needs the cores and the disk.
         if !shared.log.layout().loads.is_empty() {

@@ -8,9 +8,9 @@ use super::Request;
 use super::candidates::{Candidates, Probe};
 use super::matches::{Matches, TOMBSTONE};
 use super::search::{Hit, ListSearch, MemtableSearch, RunSearch, Visibility};
-use crate::adjacency::{Adjacency, lists_for};
 use crate::clears::LastGraph;
 use crate::codec::{IndexBlock, repeat};
+use crate::derived::{Lists, lists_for};
 use crate::entry::Entry;
 
 /// A run is large if it has one part in so many of its list.
@@ -49,45 +49,40 @@ impl Layer {
     pub fn open_all(request: &Request) -> Result<Vec<Self>> {
         let Request { view, order, .. } = request;
         let runs = view.runs().index(*order);
-        let run_filters = runs.iter().filter_map(|run| run.filter());
+        let lists = lists_for(request)?;
+        let listed_runs = lists.as_ref().map_or(0, |lists| lists.runs());
+        let run_filters = runs[listed_runs..].iter().filter_map(|run| run.filter());
         let filters = run_filters.chain(view.memtables().map(|memtable| &memtable.filters[*order as usize]));
         let (probe, mut layers) = (Probe::new(request, filters), Vec::new());
-        let mut open =
-            |candidates: Option<Candidates>, search: &dyn Fn(&Candidates) -> Search| -> Result<()> {
-                let Some(candidates) = candidates else { return Ok(()) };
-                let mut layer = Self {
-                    key: 0,
-                    hits: Vec::new(),
-                    current: 0,
-                    search: search(&candidates),
-                    candidates,
-                    last_graph: None,
-                };
-                layer.find_hits(request)?;
-                if !layer.is_done() {
-                    layers.push(layer);
-                }
-                Ok(())
-            };
+        let mut open = |candidates: Candidates, search: Search| -> Result<()> {
+            let mut layer =
+                Self { key: 0, hits: Vec::new(), current: 0, search, candidates, last_graph: None };
+            layer.find_hits(request)?;
+            if !layer.is_done() {
+                layers.push(layer);
+            }
+            Ok(())
+        };
+        if let Some(lists) = lists {
+            open(Candidates::All, Search::Lists(ListSearch::new(lists)))?;
+        }
         let large_run_entries = runs.iter().map(|run| run.summary.entries).sum::<u64>() / LARGE_RUN_PARTS;
-        for (index, run) in
-            runs.iter().enumerate().filter(|(_, run)| run.summary.first_commit <= view.at && view.needs(run))
-        {
-            open(probe.candidates(run.filter(), run.summary.entries >= large_run_entries), &|candidates| {
-                match Some(run).filter(|_| index == 0).and_then(|oldest| lists_for(request, oldest)) {
-                    Some(lists) => Search::Lists(ListSearch::new(lists)),
-                    None => {
-                        Search::Run(RunSearch::new(index, run, request.prefix_len, candidates.keys(request)))
-                    }
-                }
-            })?;
+        for (index, run) in runs.iter().enumerate().skip(listed_runs) {
+            if run.summary.first_commit <= view.at
+                && view.needs(run)
+                && let Some(candidates) =
+                    probe.candidates(run.filter(), run.summary.entries >= large_run_entries)
+            {
+                let search = RunSearch::new(index, run, request.prefix_len, candidates.keys(request));
+                open(candidates, Search::Run(search))?;
+            }
         }
         for index in 0..view.memtable_count() {
             let (memtable, at) = view.memtable(index);
-            if memtable.first_commit <= at {
-                open(probe.candidates(Some(&memtable.filters[*order as usize]), false), &|_| {
-                    Search::Memtable(MemtableSearch::new(index))
-                })?;
+            if memtable.first_commit <= at
+                && let Some(candidates) = probe.candidates(Some(&memtable.filters[*order as usize]), false)
+            {
+                open(candidates, Search::Memtable(MemtableSearch::new(index)))?;
             }
         }
         Ok(layers)
@@ -320,7 +315,7 @@ enum Source<'a> {
     /// With the stamp that stands in for the stored ones.
     Block(&'a IndexBlock, Visibility, Option<u64>),
     /// All their entries are visible inserts.
-    Lists(&'a Adjacency),
+    Lists(&'a Lists),
     /// With the last commit that is visible in it.
     Memtable(&'a [Entry], Commit),
 }

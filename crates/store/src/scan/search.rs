@@ -1,13 +1,12 @@
 //! Finding where a scan's keys have entries in one run or memtable, some way ahead of reading them.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use hexad_model::{Id, Result};
 
 use super::Request;
-use crate::adjacency::Adjacency;
 use crate::codec::{BLOCK_ENTRIES_MAX, IndexBlock};
+use crate::derived::{Derived, Lists};
 use crate::entry::{Entry, Key, gallop, key_of, precedes, share_prefix};
 use crate::file::{GROUP_BLOCKS, Sweep, Visit};
 use crate::piece::IndexPiece;
@@ -160,14 +159,14 @@ fn visibility(request: &Request, piece: &IndexPiece, block: &IndexBlock) -> Opti
     })
 }
 
-/// The search of a run's adjacency lists, in place of its blocks.
+/// The search of adjacency lists, in place of the first runs.
 pub(super) struct ListSearch {
-    pub lists: Arc<Adjacency>,
+    pub lists: Derived<Lists>,
     next_key: usize,
 }
 
 impl ListSearch {
-    pub fn new(lists: Arc<Adjacency>) -> Self {
+    pub fn new(lists: Derived<Lists>) -> Self {
         Self { lists, next_key: 0 }
     }
 
@@ -177,7 +176,7 @@ impl ListSearch {
         while hits.is_empty() && self.next_key < keys.len() {
             let first = self.next_key;
             self.next_key = keys.len().min(first + LISTED_KEYS);
-            self.lists.join(&keys[first..self.next_key], |position, Range { start, end }| {
+            self.lists.join::<LISTED_KEYS>(&keys[first..self.next_key], |position, Range { start, end }| {
                 hits.push(Hit { key: (first + position) as u32, start, end, block: 0, may_continue: false });
             });
         }

@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::kept::KeptCounts;
-use self::part::Part;
+pub(crate) use self::part::Part;
 use crate::entry::Key;
 use crate::run::{IndexRun, Run, Runs};
 use crate::snapshot::View;
@@ -357,7 +357,7 @@ fn commits_between(a: &View, b: &View) -> Range<Commit> {
 }
 
 /// What `view` would see if there were no other layer than `run`.
-pub(crate) fn alone(view: &View, run: &Arc<IndexRun>) -> Arc<View> {
+fn alone(view: &View, run: &Arc<IndexRun>) -> Arc<View> {
     let runs = Arc::new(Runs::from_iter([Run::Index(run.clone())]));
     Arc::new(View {
         layers: Arc::new(Layers { runs, ..Layers::default() }),

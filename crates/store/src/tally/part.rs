@@ -13,7 +13,7 @@ use crate::run::IndexRun;
 use crate::snapshot::View;
 
 /// It is never empty.
-pub(super) enum Part<'a> {
+pub(crate) enum Part<'a> {
     /// With the ranks of those entries.
     Run(&'a Arc<IndexRun>, Range<u64>),
     Memtable(&'a [Entry]),

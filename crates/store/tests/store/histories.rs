@@ -12,8 +12,8 @@ use hexad_model::{
 use hexad_runtime::sim::{self, World};
 use hexad_runtime::{Env, Pool};
 use hexad_store::{
-    Cache, DamagedStore, ExtractedFiles, Extraction, IsUpper, RunsVersion, Separation, ShardStore, Snapshot,
-    Unreadable, diff,
+    Cache, DamagedStore, ExtractedFiles, Extraction, IsUpper, Separation, ShardStore, Snapshot, Unreadable,
+    diff,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -26,7 +26,6 @@ use crate::model::{
 const STEPS: usize = 70;
 
 struct History {
-    settled: Option<(RunsVersion, Vec<[Id; 4]>)>,
     world: World,
     env: Env,
     store: ShardStore,
@@ -48,7 +47,7 @@ struct History {
 
 fn open(world: &World, memory_bytes: usize) -> (Env, hexad_model::Result<ShardStore>) {
     let env = world.start_with_memory(1, memory_bytes);
-    let store = ShardStore::open(&env, "shard", WHOLE, &tiny_pieces(&env));
+    let store = ShardStore::open(&env, "shard", WHOLE, &tiny_pieces(&env).scrambling(true));
     (env, store)
 }
 
@@ -63,7 +62,6 @@ impl History {
         let states = BTreeMap::from([(0, Quads::default())]);
         let (store, terms, held) = (store.unwrap(), BTreeMap::new(), Vec::new());
         Self {
-            settled: None,
             world,
             env,
             store,
@@ -272,13 +270,14 @@ impl History {
         check_order(snapshot, quads, order, &mut self.random);
         check_each_graph(snapshot, quads, order);
         check_graphs(snapshot, quads);
-        check_classes(snapshot, quads, &mut self.settled);
+        check_classes(snapshot, quads);
         // With draws of its own, so that a seed's history does not depend on it.
         let random = &mut StdRng::seed_from_u64(self.random.clone().random());
         check_counts(snapshot, quads, random);
         check_subjects(snapshot, quads, random);
         if random.random_bool(0.2) {
             self.store.update_counts().unwrap();
+            self.store.review_derived().unwrap();
         }
         check_page(snapshot, quads, &mut self.random);
     }

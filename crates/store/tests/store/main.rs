@@ -1,6 +1,6 @@
 //! The store, tested through its public interface on a simulated disk.
 
-mod adjacency;
+mod derived;
 mod faults;
 mod histories;
 mod lost_runs;

@@ -7,7 +7,7 @@ use hexad_model::{
 };
 use hexad_runtime::Env;
 use hexad_store::{
-    Cache, DictionaryWriter, Groups, Matches, PIECES_SINCE, Question, RunWriter, RunsVersion, Snapshot,
+    Cache, Class, DictionaryWriter, Domain, Groups, Matches, PIECES_SINCE, Question, RunWriter, Snapshot,
 };
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -127,31 +127,32 @@ fn check_ranges(snapshot: &Snapshot, rows: &[[Id; 4]], order: Order, random: &mu
     }
 }
 
-/// The runs alone, with what the memtables change, have each graph's members of some classes. Where two snapshots name the same
-/// runs, they are given the same: `seen` has the last.
-pub fn check_classes(snapshot: &Snapshot, quads: &Quads, seen: &mut Option<(RunsVersion, Vec<[Id; 4]>)>) {
-    let Some(version) = snapshot.runs_version(Order::Pos) else { return };
-    let (rows, settled) =
-        (quads.sorted(Order::Pos), scan(&snapshot.runs_alone(), Order::Pos, 0, &[[Id(0); 3]], 700).unwrap());
-    let samples =
-        rows.iter().step_by(rows.len() / 8 + 1).chain(settled.iter().step_by(settled.len() / 8 + 1));
-    for &[first, second, _, graph] in samples {
-        let members = |rows: &[[Id; 4]]| -> BTreeSet<Id> {
-            rows.iter()
-                .filter(|row| [row[0], row[1], row[3]] == [first, second, graph])
-                .map(|row| row[2])
-                .collect()
-        };
-        let (expected, mut found) = (members(&rows), members(&settled));
-        let unsettled = snapshot.unsettled(Order::Pos, [first, second], usize::MAX).unwrap();
-        assert!(expected.symmetric_difference(&found).all(|id| unsettled.contains(id)));
-        for (id, adds) in snapshot.changes(Order::Pos, [first, second], graph, usize::MAX).unwrap() {
-            _ = if adds { found.insert(id) } else { found.remove(&id) };
+/// The bitmaps of some classes, with what the memtables change, have their members in one graph and in all. Returns how many the
+/// store gave.
+pub fn check_classes(snapshot: &Snapshot, quads: &Quads) -> usize {
+    let (rows, mut given) = (quads.sorted(Order::Pos), 0);
+    let all_ids = BTreeSet::from_iter(rows.iter().map(|row| row[2]));
+    // The same classes are asked for at many snapshots, and some of them have lost their members.
+    let samples = rows.iter().take(2).chain(rows.iter().step_by(rows.len() / 6 + 1));
+    for (&[first, second, member, graph], is_union) in samples.flat_map(|row| [(row, false), (row, true)]) {
+        let (prefix, domain) = ([first, second], Domain { tag: member.tag(), buckets: snapshot.shard() });
+        let class = Class { order: Order::Pos, prefix, graph: (!is_union).then_some(graph), domain };
+        let Some(members) = snapshot.members(class, 10_000).unwrap() else { continue };
+        let of_class = rows.iter().filter(|row| row[..2] == prefix && (is_union || row[3] == graph));
+        let expected = BTreeSet::from_iter(of_class.map(|row| row[2]));
+        let unsettled = snapshot.unsettled(class, &members, usize::MAX).unwrap();
+        let changes = snapshot.changes(Order::Pos, prefix, graph, usize::MAX).unwrap();
+        let (changes, listed) =
+            (changes.into_iter().collect::<BTreeMap<_, _>>(), BTreeSet::from_iter(unsettled.ids));
+        for id in all_ids.iter().filter(|id| domain.contains(**id)) {
+            let (found, is_member) = (members.probe().contains(*id), expected.contains(id));
+            assert!(found == is_member || *id >= unsettled.from || listed.contains(id), "{id:?}");
+            let changed = changes.get(id).copied().unwrap_or(found);
+            assert!(is_union || changed == is_member, "{id:?}");
         }
-        assert_eq!(found, expected);
+        given += 1;
     }
-    assert!(seen.as_ref().is_none_or(|(named, rows)| *named != version || *rows == settled));
-    *seen = Some((version, settled));
+    given
 }
 
 pub fn check_page(snapshot: &Snapshot, quads: &Quads, random: &mut StdRng) {

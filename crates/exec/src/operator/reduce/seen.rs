@@ -7,10 +7,11 @@ use std::ops::Range;
 
 use hexad_model::{Id, ShardId};
 use hexad_plan::Var;
+use hexad_store::Domain;
 
 use crate::budget::Grant;
 use crate::operator::Site;
-use crate::rows::{Batch, Domain, SievedTable, Table};
+use crate::rows::{Batch, SievedTable, Table};
 
 /// About half of what the table takes.
 const BYTES_PER_KEY_MAX: f64 = 16.0;

@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 /// The ids that a set can speak of: those of one tag, in some buckets.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Domain {
+pub struct Domain {
     pub tag: u64,
     pub buckets: ShardId,
 }
@@ -50,7 +50,7 @@ impl Domain {
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct MemberSet {
+pub struct MemberSet {
     pub domain: Domain,
     /// The position of the first bit, in words.
     first_word: u64,
@@ -62,7 +62,7 @@ pub(crate) struct MemberSet {
 
 /// A [`MemberSet`] with all that does not depend on the id worked out.
 #[derive(Clone, Copy)]
-pub(crate) struct Probe<'a> {
+pub struct Probe<'a> {
     width: u64,
     base: u64,
     words: &'a [u64],
@@ -85,6 +85,50 @@ impl MemberSet {
 
     pub fn size_bytes(&self) -> usize {
         self.words.capacity() * size_of::<u64>()
+    }
+
+    /// No member has this id or a higher one.
+    pub(crate) fn end(&self) -> Id {
+        let counters = (64 * self.held_words().end).div_ceil(self.domain.width().max(1));
+        Id(self.domain.ids().start.0.saturating_add(counters.saturating_mul(BUCKETS as u64)))
+    }
+
+    fn held_words(&self) -> Range<u64> {
+        self.first_word..self.first_word + self.words.len() as u64 - 1
+    }
+
+    /// The words that it would need to have any ids of its tag from `least` to `most` as well.
+    pub(crate) fn words_with(&self, least: Id, most: Id) -> Range<u64> {
+        let (held, width) = (self.held_words(), self.domain.width());
+        if least > most {
+            return held;
+        }
+        let added = least.counter() * width / 64..((most.counter() + 1) * width).div_ceil(64);
+        if held.is_empty() { added } else { held.start.min(added.start)..held.end.max(added.end) }
+    }
+
+    pub(crate) fn bytes_for(words: &Range<u64>) -> u64 {
+        (words.end - words.start + 1) * size_of::<u64>() as u64
+    }
+
+    /// A copy that has these `words`, which include its own.
+    pub(crate) fn widened(&self, words: Range<u64>) -> Self {
+        let (mut all, held) =
+            (vec![0; (words.end - words.start + 1) as usize], &self.words[..self.words.len() - 1]);
+        if !held.is_empty() {
+            all[(self.first_word - words.start) as usize..][..held.len()].copy_from_slice(held);
+        }
+        Self { domain: self.domain, first_word: words.start, words: all, digest: OnceLock::new() }
+    }
+
+    /// Adds or removes an id, if that is in its domain. It has the word for it, and no digest yet.
+    #[inline]
+    pub(crate) fn set(&mut self, id: Id, is_member: bool) {
+        if self.domain.contains(id) {
+            let position = self.domain.position(id);
+            let word = &mut self.words[(position / 64 - self.first_word) as usize];
+            *word = *word & !(1 << (position % 64)) | u64::from(is_member) << (position % 64);
+        }
     }
 
     /// Equal only for sets with the same members.
@@ -122,11 +166,7 @@ impl MemberSet {
         if !self.make_room(domain.position(least) / 64..domain.position(most) / 64 + 1, reserve) {
             return false;
         }
-        for (id, is_member) in changes {
-            let position = domain.position(id);
-            let word = &mut self.words[(position / 64 - self.first_word) as usize];
-            *word = *word & !(1 << (position % 64)) | u64::from(is_member) << (position % 64);
-        }
+        changes.for_each(|(id, is_member)| self.set(id, is_member));
         self.digest = OnceLock::new();
         true
     }

@@ -1,0 +1,222 @@
+//! Adjacency lists, columns and bitmaps, in a shard that owns one id in 132.
+
+use hexad_model::{GraphTarget, Id, Inline, Order, Quad, ShardChanges, ShardId, Side, TermKind};
+use hexad_runtime::{Env, Pool, sim};
+use hexad_store::{Cache, Class, Domain, ShardStore, Snapshot};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::model::{Quads, check_classes, scan};
+
+const SHARD: ShardId = ShardId { start: 62, end: 93 };
+const DOMAIN: Domain = Domain { tag: TermKind::Iri as u64, buckets: SHARD };
+const NODES: u64 = 600;
+/// One for each width of values, one with a single value for each subject, and one that is in two graphs.
+const PREDICATES: [Id; 6] = [BYTES, SHORTS, OFFSETS, WHOLE, COLUMN, MIXED];
+const BYTES: Id = Id(1);
+const SHORTS: Id = Id(2);
+const OFFSETS: Id = Id(3);
+const WHOLE: Id = Id(4);
+const COLUMN: Id = Id(5);
+const MIXED: Id = Id(6);
+const GRAPH: Id = Id(1);
+
+fn own(number: u64) -> Id {
+    Id::stored(TermKind::Iri, SHARD.start + (number % 31) as u16, 1_000 + number / 31)
+}
+
+/// A few are of other shards, or of another kind.
+fn node(number: u64) -> Id {
+    match number % 50 {
+        0 => Id::stored(TermKind::Iri, 7, 1_000 + number / 31),
+        1 => Id::stored(TermKind::Blank, SHARD.start, number),
+        _ => own(number),
+    }
+}
+
+fn integer(number: u64) -> Id {
+    Inline::Integer(number as i64).id().unwrap()
+}
+
+/// One node has far more edges than a step of a scan takes.
+fn draw(random: &mut StdRng, count: usize, is_in_any_graph: bool) -> Vec<(Side, Quad)> {
+    let quads = (0..count).map(|_| {
+        let predicate = PREDICATES[random.random_range(0..PREDICATES.len())];
+        let subject = if random.random_bool(0.1) { 7 } else { random.random_range(0..NODES) };
+        let object = match predicate {
+            BYTES | MIXED => node(random.random_range(0..9)),
+            SHORTS => node(random.random_range(0..NODES)),
+            COLUMN => integer(subject % 5),
+            WHOLE if random.random() => integer(random.random_range(0..1 << 40)),
+            _ => own(random.random_range(0..20_000_000)),
+        };
+        let graph = if is_in_any_graph || predicate == MIXED { Id(random.random_range(0..3)) } else { GRAPH };
+        Quad { subject: node(subject), predicate, object, graph }
+    });
+    quads.flat_map(|quad| Side::BOTH.map(|side| (side, quad))).collect()
+}
+
+fn check_joins(snapshot: &Snapshot, quads: &Quads, random: &mut StdRng) {
+    for order in [Order::Pso, Order::Pos] {
+        let rows = quads.sorted(order);
+        for predicate in PREDICATES {
+            let present = rows.iter().filter(|row| row[0] == predicate).map(|row| row[1]);
+            let mut keys =
+                Vec::from_iter(present.chain((0..NODES + 50).map(node)).map(|id| [predicate, id, Id(0)]));
+            keys.sort_unstable();
+            keys.dedup();
+            keys.retain(|_| random.random_bool(0.7));
+            let expected = rows.iter().filter(|row| keys.binary_search(&[row[0], row[1], Id(0)]).is_ok());
+            let found = scan(snapshot, order, 2, &keys, [1, 70, 100_000][random.random_range(0..3)]).unwrap();
+            assert!(found.iter().eq(expected), "{order:?} {predicate:?} at {}", snapshot.at());
+        }
+    }
+}
+
+#[test]
+fn structures_are_made_for_what_is_sought_give_every_snapshot_exactly_and_go_when_idle() {
+    sim::run(0, async |world| {
+        let (env, random) = (world.start(1), &mut StdRng::seed_from_u64(1));
+        let cache = Cache::new(&env.memory).scrambling(true);
+        let store = ShardStore::open(&env, "shard", SHARD, &cache).unwrap();
+        let (mut quads, mut states, mut bitmaps) = (Quads::default(), Vec::new(), 0);
+        for commit in 1..=8 {
+            let (is_young, count) =
+                (commit > 3, [16_000, 16_000, 16_000, 6_000, 300, 300, 300, 300][commit as usize - 1]);
+            let present = quads.0[0].iter().filter(|_| random.random_bool(count as f64 / 100_000.0));
+            let changes = ShardChanges {
+                clears: Vec::from_iter((commit == 7).then_some(GraphTarget::One(GRAPH))),
+                deletes: present.flat_map(|quad| Side::BOTH.map(|side| (side, *quad))).collect(),
+                inserts: draw(random, count, commit > 4),
+                ..Default::default()
+            };
+            store.apply(commit, &changes).unwrap();
+            quads.apply(&changes);
+            states.push((commit, quads.clone()));
+            if commit != 6 && commit != 8 {
+                store.flush().unwrap();
+            }
+            // So the oldest run has tombstones and old versions, and some snapshots see only a part of it.
+            while !is_young && store.compact_step().unwrap() {}
+            for (at, quads) in states.iter().rev().take(4).chain(states.last()) {
+                let snapshot = store.snapshot(*at).unwrap();
+                check_joins(&snapshot, quads, random);
+                bitmaps += check_classes(&snapshot, quads);
+                assert!(store.review_derived().unwrap() > 0 || commit >= 7);
+            }
+            let clear = ShardChanges { clears: vec![GraphTarget::One(GRAPH)], ..Default::default() };
+            let (overlaid, mut cleared) =
+                (store.snapshot(commit).unwrap().with_overlay(&clear), quads.clone());
+            cleared.apply(&clear);
+            check_joins(&overlaid, &cleared, random);
+            check_classes(&overlaid, &cleared);
+        }
+        assert!(bitmaps > 100 && cache.derived_bytes() > 0, "{bitmaps}");
+
+        let used_bytes = env.memory.used(Pool::Cache);
+        (0..400).for_each(|_| _ = store.review_derived().unwrap());
+        assert!(
+            !store.has_recipes() && cache.derived_bytes() == 0 && env.memory.used(Pool::Cache) < used_bytes
+        );
+    });
+}
+
+const MEMBERS: u64 = 500_000;
+
+/// Each of the first `predicates` gives all members one of four values, in one run.
+fn dense_store(env: &Env, cache: &Cache, predicates: u64) -> ShardStore {
+    let store = ShardStore::open(env, "shard", SHARD, cache).unwrap();
+    let mut files = Vec::new();
+    for order in [Order::Pso, Order::Pos] {
+        let quad = |predicate, number| Quad {
+            subject: own(number),
+            predicate: Id(predicate),
+            object: integer(number % 4 * (number % 2)),
+            graph: GRAPH,
+        };
+        let all =
+            (1..=predicates).flat_map(|predicate| (0..MEMBERS).map(move |it| order.key(quad(predicate, it))));
+        let (mut rows, mut writer) = (Vec::from_iter(all), hexad_store::RunWriter::new(Vec::new(), order));
+        rows.sort_unstable();
+        rows.into_iter().for_each(|row| writer.push(row).unwrap());
+        files.push(format!("{order:?}"));
+        env.disk.write_atomically(format!("{order:?}"), &writer.finish().unwrap()).unwrap();
+    }
+    store.adopt(1, &files, None).unwrap();
+    store
+}
+
+/// As a task of a large cluster does, with few keys.
+fn seek(store: &ShardStore, predicate: u64, times: u64) {
+    let snapshot = store.snapshot(store.applied()).unwrap();
+    let keys = Vec::from_iter((0..20).map(|it| [Id(predicate), own(it * 24_000), Id(0)]));
+    (0..times).for_each(|_| assert_eq!(scan(&snapshot, Order::Pso, 2, &keys, 100).unwrap().len(), 20));
+}
+
+#[test]
+fn a_narrow_shard_gets_a_column_of_a_byte_and_a_bitmap_of_a_bit_for_each_id_which_outlast_a_flush() {
+    sim::run(0, async |world| {
+        let env = world.start(1);
+        let cache = Cache::new(&env.memory);
+        let store = dense_store(&env, &cache, 1);
+        seek(&store, 1, 100);
+        assert_eq!(store.review_derived().unwrap(), 0, "it has not been paid for");
+        seek(&store, 1, 4_000);
+        assert_eq!(
+            (cache.derived_bytes(), store.review_derived().unwrap()),
+            (0, 1),
+            "it is too much for a reader"
+        );
+        let column_bytes = cache.derived_bytes();
+        assert!((MEMBERS..MEMBERS * 13 / 10).contains(&column_bytes), "{column_bytes}");
+
+        let class =
+            Class { order: Order::Pos, prefix: [Id(1), integer(0)], graph: Some(GRAPH), domain: DOMAIN };
+        let members = |rows| store.snapshot(store.applied()).unwrap().members(class, rows).unwrap();
+        assert!(members(100).is_none() && members(100_000).is_some());
+        assert!(cache.derived_bytes() - column_bytes < MEMBERS / 7);
+
+        let quad = |number| {
+            (Side::Object, Quad { subject: own(number), predicate: Id(1), object: integer(0), graph: GRAPH })
+        };
+        let changes =
+            ShardChanges { deletes: vec![quad(0)], inserts: vec![quad(MEMBERS + 999)], ..Default::default() };
+        store.apply(2, &changes).unwrap();
+        store.flush().unwrap();
+        let set = members(1_000).expect("a few rows pay for reading the young run");
+        assert_eq!(
+            [0, 1, 2, MEMBERS + 999].map(|it| set.probe().contains(own(it))),
+            [false, false, true, true]
+        );
+        assert_eq!(store.review_derived().unwrap(), 3);
+    });
+}
+
+#[test]
+fn structures_keep_to_their_budget_and_the_most_useful_stay() {
+    sim::run(0, async |world| {
+        let env = world.start_with_memory(1, 28 << 20);
+        let (cache, budget) = (Cache::new(&env.memory), env.memory.limit(Pool::Cache) as u64 / 2);
+        let fitting = budget / (MEMBERS * 5 / 4);
+        let store = dense_store(&env, &cache, fitting + 1);
+        (1..=fitting + 1).for_each(|predicate| seek(&store, predicate, 4_000 - predicate));
+        assert_eq!(store.review_derived().unwrap() as u64, fitting);
+
+        // Nothing else has read the blocks of these keys, or left them in the cache.
+        let mut first = 0;
+        let mut needs_blocks = |predicate| {
+            first += 1_500;
+            let keys = Vec::from_iter((0..20).map(|it| [Id(predicate), own(first + it * 24_000), Id(0)]));
+            let misses = cache.misses();
+            scan(&store.snapshot(1).unwrap(), Order::Pso, 2, &keys, 100).unwrap();
+            cache.misses() > misses
+        };
+        assert!(needs_blocks(fitting + 1) && !needs_blocks(1));
+        for _ in 0..40 {
+            seek(&store, fitting + 1, 2_000);
+            assert_eq!(store.review_derived().unwrap() as u64, fitting);
+            assert!(cache.derived_bytes() <= budget);
+        }
+        assert!(!needs_blocks(fitting + 1));
+    });
+}
