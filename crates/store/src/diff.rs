@@ -8,7 +8,7 @@ use std::sync::Arc;
 use hexad_model::{Commit, Id, Order, Quad, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::compaction::{Input, Sorted, merge_next};
+use crate::compaction::{Input, Merger, Sorted};
 use crate::entry::Entry;
 use crate::run::{IndexRun, Run};
 use crate::{Matches, Snapshot};
@@ -143,7 +143,8 @@ fn find_candidates(
 
     let (clears, mut last_graph) = (clears.up_to(new.at()), None);
     let (mut candidates, mut merged, mut seen) = (Vec::<Candidate>::new(), Vec::<Entry>::new(), 0);
-    while merge_next(&mut inputs, &mut merged)? {
+    let mut inputs = Merger::new(inputs);
+    while inputs.next(&mut merged)? {
         for entry in merged.iter().filter(|entry| entry.columns >= start) {
             if candidates.last().is_none_or(|last| last.columns != entry.columns) {
                 candidates.pop_if(|last| !last.may_differ);

@@ -13,7 +13,7 @@ use hexad_model::{Commit, Error, Format, GraphTarget, Id, Order, Result, ShardCh
 use hexad_runtime::{DiskMutex, Pool, Reservation};
 
 use crate::Retained;
-use crate::compaction::{MERGE_MEMORY_BYTES, Progress, merge_next};
+use crate::compaction::{MERGE_MEMORY_BYTES, Merger, Progress};
 use crate::entry::Entry;
 use crate::file::{DictionaryWriter, RunWriter, Sink, term_key};
 use crate::manifest::Manifest;
@@ -176,7 +176,7 @@ impl ShardStore {
     fn write_index<W: Write>(
         &self,
         order: Order,
-        mut inputs: Vec<&[Entry]>,
+        inputs: Vec<&[Entry]>,
         create: impl FnOnce() -> Result<(u64, W)>,
         finish: impl FnOnce(u64, W, Option<RunFilter>) -> Result<()>,
     ) -> Result<()> {
@@ -188,11 +188,12 @@ impl ShardStore {
         let (mut writer, mut merged) =
             (RunWriter::new(sink, order).in_format(self.disk.format().get()), Vec::new());
         let mut filter = RunFilter::new(order, [entries; 3], &self.cache);
-        while merge_next(&mut inputs, &mut merged)? {
+        let mut inputs = Merger::new(inputs);
+        while inputs.next(&mut merged)? {
             if let Some(RunFilter { filter, .. }) = &mut filter {
                 filter.add(order, &merged);
             }
-            merged.iter().try_for_each(|entry| writer.push_entry(*entry))?;
+            writer.push_entries(&merged)?;
         }
         finish(number, writer.finish()?, filter)
     }

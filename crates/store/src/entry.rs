@@ -66,6 +66,12 @@ impl Entry {
     }
 }
 
+/// `a < b`, as one long subtraction.
+#[inline(always)]
+pub(crate) fn is_less<const N: usize>(a: &[u64; N], b: &[u64; N]) -> bool {
+    (0..N).rev().fold(0, |borrow, word| borrows(a[word], b[word], borrow)) != 0
+}
+
 /// 1 if `a - b - borrow` is negative. For x86-64, the compiler does not make one instruction of the portable form, which
 /// takes half as long again (journal/write-costs.md).
 #[inline(always)]

@@ -52,6 +52,7 @@ mod sort_changes;
 mod store;
 mod tally;
 mod touched;
+mod tournament;
 mod unlisted;
 mod written_graphs;
 
@@ -83,3 +84,4 @@ pub use snapshot::Snapshot;
 pub use sort_changes::{ChangeCounts, ChangeSink, ChangeSort};
 pub use store::{ShardStore, Stats};
 pub use tally::{Groups, Question, TALLY_STEP_ENTRIES, Tally};
+pub use tournament::Tournament;

@@ -12,7 +12,7 @@ use crate::filter::{Filter, FilterKeys};
 use crate::run::{IndexRun, RunFilter, Runs};
 
 /// About a millisecond's work.
-const BLOCKS_PER_STEP: usize = 64;
+const BATCHES_PER_STEP: usize = 256;
 
 /// One pass over the runs that lack a filter, in steps that the caller can pace.
 pub struct Refilter {
@@ -62,7 +62,7 @@ impl ShardStore {
             });
             return Ok(());
         };
-        for _ in 0..BLOCKS_PER_STEP {
+        for _ in 0..BATCHES_PER_STEP {
             let entries = input.peek()?;
             let len = entries.len();
             if len == 0 {

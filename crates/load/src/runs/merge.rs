@@ -1,19 +1,16 @@
-//! Merges sorted pieces into one sorted stream without repeats, with a tree of losers (Knuth 5.4.1).
+//! Merges sorted pieces into one sorted stream without repeats.
 
 use std::collections::VecDeque;
-use std::hint::select_unpredictable;
 use std::sync::Arc;
 
 use hexad_model::Result;
+use hexad_store::Tournament;
 
 use super::sorted::{BUFFER_BYTES, Entry, SortedReader, SortedWriter};
 use crate::scratch::{Extent, Extents, ScratchSpace};
 
-/// An entry as two numbers, which compare without a loop.
-type Key = (u128, u128);
-
-/// The key of a piece that has ended. No entry has it, since no term has the id `u64::MAX`.
-const ENDED: Key = (u128::MAX, u128::MAX);
+/// No entry is this, since no term has the id `u64::MAX`.
+const ENDED: Entry = Tournament::ENDED;
 
 /// If the pieces' buffers would not fit in `budget_bytes`, some are merged beforehand.
 pub(super) fn merge(
@@ -42,53 +39,21 @@ fn merge_at_once(
     mut emit: impl FnMut(Entry) -> Result<()>,
 ) -> Result<()> {
     let mut readers = pieces.map(|piece| piece.map(SortedReader::new)).collect::<Result<Vec<_>, _>>()?;
-    let ways = readers.len();
-    if ways == 0 {
-        return Ok(());
-    }
-    let mut heads = readers.iter_mut().map(next_key).collect::<Result<Vec<Key>>>()?;
-
-    // Node n has the children 2n and 2n + 1, and piece i is the leaf ways + i.
-    let mut winners: Vec<usize> = (0..ways).chain(0..ways).collect();
-    let mut losers = vec![0; ways];
-    for node in (1..ways).rev() {
-        let (left, right) = (winners[2 * node], winners[2 * node + 1]);
-        (winners[node], losers[node]) =
-            if heads[left] <= heads[right] { (left, right) } else { (right, left) };
-    }
-
-    let mut winner = winners[1];
+    let mut tournament = Tournament::new(readers.iter_mut().map(next_key).collect::<Result<_>>()?);
     let mut previous = ENDED;
-    while heads[winner] != ENDED {
-        let (high, low) = heads[winner];
-        if (high, low) != previous {
-            emit([(high >> 64) as u64, high as u64, (low >> 64) as u64, low as u64])?;
-            previous = (high, low);
+    while let Some((winner, &entry)) = tournament.winner() {
+        if entry != previous {
+            emit(entry)?;
+            previous = entry;
         }
-        // The winner's key is carried up rather than read again, so that no read waits for a comparison.
-        let mut ours = next_key(&mut readers[winner])?;
-        heads[winner] = ours;
-        let mut node = (ways + winner) / 2;
-        while node > 0 {
-            let rival = losers[node];
-            let theirs = heads[rival];
-            // Who wins is a coin toss, so a branch here would be mispredicted half the time.
-            let beaten = (theirs.0 < ours.0) | ((theirs.0 == ours.0) & (theirs.1 < ours.1));
-            (winner, losers[node]) = select_unpredictable(beaten, (rival, winner), (winner, rival));
-            ours = (
-                select_unpredictable(beaten, theirs.0, ours.0),
-                select_unpredictable(beaten, theirs.1, ours.1),
-            );
-            node /= 2;
-        }
+        tournament.advance(next_key(&mut readers[winner])?);
     }
     Ok(())
 }
 
 #[inline(always)]
-fn next_key(reader: &mut SortedReader) -> Result<Key> {
-    let join = |high: u64, low: u64| u128::from(high) << 64 | u128::from(low);
-    Ok(reader.next()?.map_or(ENDED, |[a, b, c, d]| (join(a, b), join(c, d))))
+fn next_key(reader: &mut SortedReader) -> Result<Entry> {
+    Ok(reader.next()?.unwrap_or(ENDED))
 }
 
 #[cfg(test)]

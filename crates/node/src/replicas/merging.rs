@@ -23,6 +23,10 @@ const STEP_TIME_MAX: Duration = Duration::from_millis(50);
 const MERGE_RETRY_GAP: Duration = Duration::from_millis(50);
 /// With so many open, the runs for a merge of full width are on their way.
 const MANY_LOADS: usize = 16;
+/// Amid loads, a list is kept so far below its limit.
+const SPARE_RUNS: usize = 16;
+/// An idle core merges a list once it has so many runs for each that is still to come.
+const ARRIVED_PER_OPEN_LOAD: usize = 4;
 /// The last few of many loads are on the slowest machines, and are left their cores for this long.
 const STRAGGLERS_WAIT_MAX: Duration = Duration::from_secs(300);
 /// For so long after it has held up a load or its feed, a replica puts no merge off.
@@ -84,11 +88,15 @@ pub(super) async fn keep_merging(shared: &Shared, replica: &Replica, store: &Arc
 }
 
 impl Merging<'_> {
+    fn open_loads(&self) -> usize {
+        self.shared.log.layout().loads.len()
+    }
+
     fn pace(&self) -> Pace {
         if !self.shared.is_unread() {
             return Pace::Usual;
         }
-        let (loads, mut many_loads_at) = (self.shared.log.layout().loads.len(), self.many_loads_at.lock());
+        let (loads, mut many_loads_at) = (self.open_loads(), self.many_loads_at.lock());
         match loads {
             0 => *many_loads_at = None,
             MANY_LOADS.. => *many_loads_at = Some(Instant::now()),
@@ -106,6 +114,12 @@ impl Merging<'_> {
 
     fn is_behind(&self) -> bool {
         self.follows_loads.load(Relaxed) || self.store.is_compaction_overdue()
+    }
+
+    fn has_loads_to_merge_beside_queries(&self) -> bool {
+        self.follows_loads.load(Relaxed)
+            && self.open_loads() == 0
+            && self.shared.scheduler.congestion().is_none()
     }
 
     /// Whether a load, a writer or the replica's own feed waits for its merges.
@@ -133,7 +147,9 @@ impl Merging<'_> {
             let turn = shared.compactions.acquire().await;
             let start = Instant::now();
             let has_stepped = if self.pace() == Pace::AmidLoads {
-                let runs_max = shared.unread_runs_max() / 2;
+                // Whatever fits is left for one wide merge at the end.
+                let (allowed, to_come) = (shared.unread_runs_max(), self.open_loads() + SPARE_RUNS);
+                let runs_max = allowed.saturating_sub(to_come).max(allowed / 2);
                 // A merge that a helper has left off may hold the memory that the dictionary's needs.
                 let cannot_wait = store.longest_list() > runs_max || !store.has_room_to_merge();
                 self.step(MergeChoice::Dictionary, true).await?
@@ -150,20 +166,25 @@ impl Merging<'_> {
         }
     }
 
-    /// Merges a further list whenever the replica is [catching up](Pace::CatchingUp), or has an idle core amid loads, until
+    /// Merges a further list whenever the replica is [catching up](Pace::CatchingUp), or has an idle core amid loads or after them, until
     /// that fails.
     async fn help(&self) -> Error {
         // Each merge may hold its whole list twice for a while.
         let has_disk = || self.shared.env.disk.checked_free_bytes() > self.store.disk_bytes() / 2;
         loop {
             sleep(HELPER_POLL_GAP).await;
-            while let pace @ (Pace::CatchingUp | Pace::AmidLoads) = self.pace()
+            while let pace = self.pace()
+                && (pace != Pace::Usual || self.has_loads_to_merge_beside_queries())
                 && has_disk()
                 && let Ok(_turn) = self.shared.merge_helpers.try_acquire()
             {
                 let goes_on = match pace {
-                    Pace::AmidLoads => self.stint_on_idle_core().await,
-                    _ => self.step(MergeChoice::Any, false).await,
+                    Pace::AmidLoads => {
+                        self.stint_on_idle_core(MergeChoice::Even(ARRIVED_PER_OPEN_LOAD * self.open_loads()))
+                            .await
+                    }
+                    Pace::Usual => self.stint_on_idle_core(MergeChoice::Any).await,
+                    Pace::CatchingUp => self.step(MergeChoice::Any, false).await,
                 };
                 match goes_on {
                     Ok(true) => {}
@@ -176,11 +197,11 @@ impl Merging<'_> {
 
     /// Merges for a [`STINT`], and says whether there is more to do and nobody else wanted the core. That tells of loaders on the
     /// same machine too, and of a busy host or disk, which the node's own use of CPU would not.
-    async fn stint_on_idle_core(&self) -> Result<bool> {
+    async fn stint_on_idle_core(&self, choice: MergeChoice) -> Result<bool> {
         let (start, mut used) = (Instant::now(), Duration::ZERO);
         while start.elapsed() < STINT {
             let (cpu, store) = (self.shared.env.cpu.clone(), self.store.clone());
-            let step = move || cpu.measure(|| store.compact_step_of(MergeChoice::Even));
+            let step = move || cpu.measure(|| store.compact_step_of(choice));
             let (has_stepped, cost) = self.shared.env.tasks.blocking_in_background(step).await;
             if !has_stepped? {
                 return Ok(false);

@@ -20,6 +20,10 @@ use crate::file::{
 };
 use crate::piece::DictionaryPiece;
 use crate::run::DictionaryRun;
+use crate::tournament::Tournament;
+
+/// A hash key leaves so many bits free, for the position of its input.
+const INPUT_BITS: u32 = 20;
 
 /// Reads one piece.
 struct Input {
@@ -184,13 +188,17 @@ impl<W: Write> DictionaryMerge<W> {
         Ok(self)
     }
 
-    pub fn step(&mut self, terms: usize) -> Result<Step> {
-        for _ in 0..terms {
-            if self.merge_term()? || self.merge_hash()? {
-                continue;
+    pub fn step(&mut self, mut terms: usize) -> Result<Step> {
+        loop {
+            self.merge_terms(&mut terms)?;
+            self.merge_hashes(&mut terms)?;
+            if terms == 0 {
+                return Ok(Step::Unfinished);
             }
+            terms -= 1;
             self.leave_ended_pieces()?;
-            let next = self.least_key().map(bucket_of_term_key).filter(|&next| next < self.buckets.end);
+            let least = self.inputs.iter().filter_map(|(_, input)| input.key).min();
+            let next = least.map(bucket_of_term_key).filter(|&next| next < self.buckets.end);
             let Some(next) = next else { return Ok(Step::Ended { floor: None }) };
             if self.writer.size_bytes() >= self.piece_bytes {
                 let [term_keys, _] = keys_of_buckets(ShardId { start: next, ..self.buckets });
@@ -200,7 +208,6 @@ impl<W: Write> DictionaryMerge<W> {
             self.bucket = next;
             self.later_keys.clear();
         }
-        Ok(Step::Unfinished)
     }
 
     /// The buckets that the piece stands for, once it has ended. `None` if runs are not cut.
@@ -221,18 +228,20 @@ impl<W: Write> DictionaryMerge<W> {
         Ok(())
     }
 
-    fn least_key(&self) -> Option<u64> {
-        self.inputs.iter().filter_map(|(_, input)| input.key).min()
-    }
-
-    fn merge_term(&mut self) -> Result<bool> {
-        let least = self.least_key().filter(|&key| bucket_of_term_key(key) <= self.bucket);
-        let Some(key) = least else { return Ok(false) };
-        let mut is_wanted = true;
-        for (_, input) in self.inputs.iter_mut().filter(|(_, input)| input.key == Some(key)) {
-            if std::mem::take(&mut is_wanted)
-                && let Some((block, symbols)) = input.terms.block(&input.piece.terms)?
-            {
+    /// Merges the bucket's terms until none are `left`. Of those with one key, the oldest counts.
+    fn merge_terms(&mut self, left: &mut usize) -> Result<()> {
+        let head =
+            |index: usize, input: &Input| input.key.map_or(Tournament::ENDED, |key| [key, index as u64]);
+        let heads = self.inputs.iter().enumerate().map(|(index, (_, input))| head(index, input));
+        let (mut tournament, mut previous) = (Tournament::new(heads.collect()), None);
+        while let Some((index, &[key, _])) = tournament.winner()
+            && bucket_of_term_key(key) <= self.bucket
+        {
+            let input = &mut self.inputs[index].1;
+            if previous.replace(key) != Some(key) {
+                let Some(fewer) = left.checked_sub(1) else { break };
+                *left = fewer;
+                let (block, symbols) = input.terms.block(&input.piece.terms)?.expect("it has the key");
                 let mut arrival = input.piece.arrival(block, input.left.start);
                 if arrival.commit > self.through || self.erased_keys.binary_search(&key).is_ok() {
                     self.later_keys.push(key);
@@ -247,28 +256,31 @@ impl<W: Write> DictionaryMerge<W> {
                 }
             }
             input.next_term()?;
+            tournament.advance(head(index, input));
         }
-        Ok(true)
+        Ok(())
     }
 
-    /// Entries with equal hashes keep their order of age.
-    fn merge_hash(&mut self) -> Result<bool> {
-        let mut least: Option<(Key, usize)> = None;
-        for (index, (_, input)) in self.inputs.iter_mut().enumerate() {
-            if let Some(head) = input.next_hash()?
-                && least.is_none_or(|(entry, _)| head[0] < entry[0])
-            {
-                least = Some((head, index));
-            }
-        }
-        let Some((entry, index)) = least.filter(|(entry, _)| bucket_of_hash_key(entry[0]) <= self.bucket)
-        else {
-            return Ok(false);
+    /// The same for its hashes. Entries with equal hashes keep their order of age.
+    fn merge_hashes(&mut self, left: &mut usize) -> Result<()> {
+        let head = |index: usize, input: &mut Input| {
+            Ok(input.next_hash()?.map_or(Tournament::ENDED, |[hash, ..]| [hash << INPUT_BITS | index as u64]))
         };
-        self.inputs[index].1.hashes.taken += 1;
-        if self.later_keys.binary_search(&term_key(id_of_hash_entry(&entry))).is_err() {
-            self.writer.push_hash(entry)?;
+        let heads = self.inputs.iter_mut().enumerate().map(|(index, (_, input))| head(index, input));
+        let mut tournament = Tournament::new(heads.collect::<Result<_>>()?);
+        while *left > 0
+            && let Some((index, &[key])) = tournament.winner()
+            && bucket_of_hash_key(key >> INPUT_BITS) <= self.bucket
+        {
+            let input = &mut self.inputs[index].1;
+            let entry = input.next_hash()?.expect("it has the hash");
+            input.hashes.taken += 1;
+            if self.later_keys.binary_search(&term_key(id_of_hash_entry(&entry))).is_err() {
+                self.writer.push_hash(entry)?;
+            }
+            tournament.advance(head(index, input)?);
+            *left -= 1;
         }
-        Ok(true)
+        Ok(())
     }
 }

@@ -1,16 +1,25 @@
 //! Merging the runs or memtables of one ordering.
 
+use std::cell::RefCell;
+use std::ops::Range;
 use std::sync::Arc;
 
 use hexad_model::{Commit, Id, Order, Result};
+use hexad_runtime::prefetch;
 
 use super::{IsUpper, Step};
 use crate::clears::{Clears, LastGraph};
 use crate::codec::{BLOCK_ENTRIES_MAX, IndexBlock};
-use crate::entry::Entry;
+use crate::entry::{Entry, is_less};
 use crate::file::{RunWriter, Sink, Stream, Table};
 use crate::filter::Filter;
 use crate::run::{IndexRun, RunFilter};
+use crate::tournament::Tournament;
+
+/// A reader decodes only so many of a block's entries at a time, since a merge may have hundreds of readers.
+const DECODED_ENTRIES: usize = 256;
+/// More than an entry takes in a file.
+const ENTRY_BYTES_MAX: u64 = 64;
 
 /// Entries in index order, some at a time.
 pub(crate) trait Sorted {
@@ -39,53 +48,87 @@ impl Sorted for Box<dyn Sorted + '_> {
     }
 }
 
-/// Replaces `merged` with the next few entries of `inputs` in index order. False when none were left.
-pub(crate) fn merge_next(inputs: &mut [impl Sorted], merged: &mut Vec<Entry>) -> Result<bool> {
-    merged.clear();
-    let mut pieces = Vec::with_capacity(inputs.len());
-    for (index, input) in inputs.iter_mut().enumerate() {
-        pieces.extend(Some((input.peek()?, index)).filter(|(piece, _)| !piece.is_empty()));
+/// Merges sorted inputs. After an error it must be dropped.
+pub(crate) struct Merger<S> {
+    inputs: Vec<S>,
+    /// `None` until the first entries are asked for.
+    tournament: Option<Tournament<5>>,
+}
+
+/// It sorts as [`Entry::order`] does.
+#[inline(always)]
+fn sort_key(&Entry { columns: [a, b, c, graph], stamp }: &Entry) -> [u64; 5] {
+    [a, b, c, graph, !stamp]
+}
+
+#[inline(always)]
+fn head_of(input: &mut impl Sorted) -> Result<[u64; 5]> {
+    let entries = input.peek()?;
+    // The buffers of hundreds of inputs do not fit the processor's caches.
+    prefetch(entries.as_ptr().wrapping_add(2), 1);
+    Ok(entries.first().map_or(Tournament::ENDED, sort_key))
+}
+
+impl<S: Sorted> Merger<S> {
+    pub fn new(inputs: Vec<S>) -> Self {
+        Self { inputs, tournament: None }
     }
-    // By their first entries. There are few, and the oldest gives most, so a heap would be slower.
-    pieces.sort_by(|(a, _), (b, _)| a[0].order(&b[0]));
-    let mut taken = vec![0; pieces.iter().map(|(_, index)| index + 1).max().unwrap_or(0)];
-    while let Some(&(piece, index)) = pieces.first()
-        && merged.len() < BLOCK_ENTRIES_MAX
-    {
-        let fitting = piece[1..].iter().take(BLOCK_ENTRIES_MAX);
-        let len = 1 + match pieces.get(1) {
-            Some((runner_up, _)) => fitting.take_while(|entry| !runner_up[0].is_before(entry)).count(),
-            None => fitting.len(),
+
+    /// Replaces `merged` with the next few entries in index order. False when none were left.
+    pub fn next(&mut self, merged: &mut Vec<Entry>) -> Result<bool> {
+        self.next_noting(merged, |_, _| {})
+    }
+
+    /// As [`Self::next`], and tells `note` which input each stretch is from.
+    fn next_noting(
+        &mut self,
+        merged: &mut Vec<Entry>,
+        mut note: impl FnMut(usize, &[Entry]),
+    ) -> Result<bool> {
+        merged.clear();
+        let tournament = match &mut self.tournament {
+            Some(tournament) => tournament,
+            none => none.insert(Tournament::new(self.inputs.iter_mut().map(head_of).collect::<Result<_>>()?)),
         };
-        merged.extend_from_slice(&piece[..len]);
-        taken[index] += len;
-        // The input's next piece may start before anything else.
-        let Some(head) = piece.get(len) else { break };
-        pieces[0].0 = &piece[len..];
-        let mut place = 0;
-        while pieces.get(place + 1).is_some_and(|(other, _)| other[0].is_before(head)) {
-            pieces.swap(place, place + 1);
-            place += 1;
+        while merged.len() < BLOCK_ENTRIES_MAX
+            && let Some((index, &[a, b, c, graph, stamp])) = tournament.winner()
+        {
+            let (input, entry) =
+                (&mut self.inputs[index], Entry { columns: [a, b, c, graph], stamp: !stamp });
+            merged.push(entry);
+            note(index, &[entry]);
+            input.take(1);
+            // An input that wins twice mostly has a whole stretch, for which one comparison each will do.
+            if tournament.advance(head_of(input)?) {
+                let (runner_up, entries) = (tournament.runner_up(), input.peek()?);
+                let fitting = entries.iter().take(BLOCK_ENTRIES_MAX);
+                let len = fitting.take_while(|entry| !is_less(&runner_up, &sort_key(entry))).count();
+                merged.extend_from_slice(&entries[..len]);
+                note(index, &entries[..len]);
+                input.take(len);
+                tournament.advance(head_of(input)?);
+            }
         }
+        Ok(!merged.is_empty())
     }
-    inputs.iter_mut().zip(taken).for_each(|(input, taken)| input.take(taken));
-    Ok(!merged.is_empty())
 }
 
 /// Reads a table from end to end.
 pub(super) struct EntryReader {
     blocks: Stream<IndexBlock>,
-    columns: [Vec<Id>; 4],
+    /// The entries of the block that are not yet decoded.
+    undecoded: Range<usize>,
     entries: Vec<Entry>,
     pub taken: usize,
 }
 
 impl EntryReader {
     pub fn new(blocks: Stream<IndexBlock>) -> Self {
-        Self { blocks, columns: Default::default(), entries: Vec::new(), taken: 0 }
+        Self { blocks, undecoded: 0..0, entries: Vec::new(), taken: 0 }
     }
 
-    /// Whether the next [`EntryReader::peek`] reads another block.
+    /// Whether the next [`EntryReader::peek`] decodes further entries.
+    #[inline(always)]
     fn is_used_up(&self) -> bool {
         self.taken == self.entries.len()
     }
@@ -93,14 +136,27 @@ impl EntryReader {
     #[inline]
     pub fn peek(&mut self, table: &Table<IndexBlock>, stamp: Option<u64>) -> Result<&[Entry]> {
         if self.is_used_up() {
-            self.entries.clear();
-            self.taken = 0;
-            self.blocks.advance(table)?;
-            if let Some((block, ())) = self.blocks.block(table)? {
-                block.read_all(stamp, &mut self.columns, &mut self.entries);
-            }
+            self.decode(table, stamp)?;
         }
         Ok(&self.entries[self.taken..])
+    }
+
+    fn decode(&mut self, table: &Table<IndexBlock>, stamp: Option<u64>) -> Result<()> {
+        thread_local! {
+            static COLUMNS: RefCell<[Vec<Id>; 4]> = RefCell::default();
+        }
+        self.entries.clear();
+        self.taken = 0;
+        if self.undecoded.is_empty() {
+            self.blocks.advance(table)?;
+            self.undecoded = 0..self.blocks.block(table)?.map_or(0, |(block, ())| block.len());
+        }
+        if let Some((block, ())) = self.blocks.block(table)? {
+            let next = self.undecoded.start..self.undecoded.end.min(self.undecoded.start + DECODED_ENTRIES);
+            self.undecoded.start = next.end;
+            COLUMNS.with_borrow_mut(|columns| block.read_some(next, stamp, columns, &mut self.entries));
+        }
+        Ok(())
     }
 }
 
@@ -110,32 +166,32 @@ pub(crate) struct Input {
     /// The position of the piece that `reader` is in.
     piece: usize,
     reader: EntryReader,
-    /// Whether its keys have yet to be added to the output's filter.
-    feeds_filter: bool,
 }
 
 impl Input {
     pub fn new(run: &Arc<IndexRun>) -> Self {
         let reader = EntryReader::new(Stream::starting_at(run.floor.unwrap_or_default()));
-        Self { run: run.clone(), piece: 0, reader, feeds_filter: true }
+        Self { run: run.clone(), piece: 0, reader }
     }
 
     fn next_block(&mut self) -> Result<()> {
         while let Some(piece) = self.run.pieces.get(self.piece) {
             let entries = self.reader.peek(&piece.table, piece.adopted_stamp())?;
-            if !entries.is_empty() {
-                self.reader.taken = entries.partition_point(|entry| Some(entry.key()) < self.run.floor);
-                assert!(!self.reader.is_used_up(), "the stream passes over the blocks below the floor");
+            if entries.is_empty() {
+                (self.piece, self.reader.blocks) = (self.piece + 1, Stream::new());
+                continue;
+            }
+            self.reader.taken = entries.partition_point(|entry| Some(entry.key()) < self.run.floor);
+            if !self.reader.is_used_up() {
                 break;
             }
-            (self.piece, self.reader.blocks) = (self.piece + 1, Stream::new());
         }
         Ok(())
     }
 }
 
 impl Sorted for Input {
-    #[inline]
+    #[inline(always)]
     fn peek(&mut self) -> Result<&[Entry]> {
         if self.reader.is_used_up() {
             self.next_block()?;
@@ -143,6 +199,7 @@ impl Sorted for Input {
         Ok(&self.reader.entries[self.reader.taken..])
     }
 
+    #[inline(always)]
     fn take(&mut self, entries: usize) {
         self.reader.taken += entries;
     }
@@ -169,8 +226,8 @@ pub(crate) fn for_each_entry(
     mut visit: impl FnMut(Entry) -> Result<()>,
 ) -> Result<()> {
     let (mut inputs, mut merged, mut previous) =
-        (Vec::from_iter(runs.iter().map(Input::new)), Vec::new(), None);
-    while merge_next(&mut inputs, &mut merged)? {
+        (Merger::new(runs.iter().map(Input::new).collect()), Vec::new(), None);
+    while inputs.next(&mut merged)? {
         for &entry in &merged {
             let version = Some((entry.columns, entry.commit()));
             if std::mem::replace(&mut previous, version) != version {
@@ -218,10 +275,17 @@ impl GrowingFilter {
     }
 }
 
+/// Whether each of `entries` inserts another quad than the one before it, as those of bulk loads mostly do.
+fn is_plain(previous: Option<&Entry>, entries: &[Entry]) -> bool {
+    let is_new = |before: &Entry, entry: &Entry| entry.is_insert() & !before.is_of_same_quad(entry);
+    previous.map_or(entries[0].is_insert(), |previous| is_new(previous, &entries[0]))
+        && entries.windows(2).fold(true, |are_new, pair| are_new & is_new(&pair[0], &pair[1]))
+}
+
 /// Writes one piece of a merge's output, or one of each of two outputs.
 pub(crate) struct IndexMerge {
     order: Order,
-    inputs: Vec<Input>,
+    inputs: Merger<Input>,
     writers: Vec<RunWriter<Sink>>,
     /// Chooses the second writer.
     is_upper: Option<IsUpper>,
@@ -240,7 +304,7 @@ impl IndexMerge {
     pub fn new(runs: &[Arc<IndexRun>], garbage: Garbage, sink: Sink, piece_bytes: u64) -> Self {
         Self {
             order: runs[0].order,
-            inputs: runs.iter().map(Input::new).collect(),
+            inputs: Merger::new(runs.iter().map(Input::new).collect()),
             writers: vec![sink.into_run(runs[0].order)],
             is_upper: None,
             piece_bytes,
@@ -255,7 +319,6 @@ impl IndexMerge {
 
     /// Has the inputs' keys added to `filter`.
     pub fn feed(&mut self, filter: GrowingFilter) {
-        self.inputs[0].feeds_filter = !filter.has_oldest_input;
         self.filter = Some(filter);
     }
 
@@ -272,17 +335,33 @@ impl IndexMerge {
         let rounded = |entry: &Entry, next_tag: usize| {
             entry.commit().max(tagged.get(next_tag).map_or(settled, |(tag, _)| settled.min(*tag)))
         };
-        let (mut merged, mut done) = (Vec::new(), 0);
+        let (mut merged, mut younger, mut done) = (Vec::new(), Vec::new(), 0);
         while done < entries {
-            if let Some(growing) = &mut self.filter {
-                for input in self.inputs.iter_mut().filter(|it| it.feeds_filter && it.reader.is_used_up()) {
-                    growing.filter.filter.add(order, input.peek()?);
+            match &mut self.filter {
+                Some(GrowingFilter { filter, has_oldest_input: true }) => {
+                    younger.clear();
+                    self.inputs.next_noting(&mut merged, |input, stretch| {
+                        if input > 0 {
+                            younger.extend_from_slice(stretch);
+                        }
+                    })?;
+                    filter.filter.add(order, &younger);
+                }
+                filter => {
+                    self.inputs.next(&mut merged)?;
+                    filter.iter_mut().for_each(|growing| growing.filter.filter.add(order, &merged));
                 }
             }
-            if !merge_next(&mut self.inputs, &mut merged)? {
+            if merged.is_empty() {
                 return Ok(Step::Ended { floor: None });
             }
             let last = merged.last().copied();
+            if is_plain(self.previous.as_ref(), &merged) && self.keeps_plain_entries(&merged) {
+                merged.iter_mut().for_each(|it| it.stamp = it.stamp.max(settled << 1 | 1));
+                self.writers[0].push_entries(&merged)?;
+                (self.previous, done) = (last, done + merged.len());
+                continue;
+            }
             let mut previous = self.previous.as_ref();
             for entry in &merged {
                 if self.is_full && previous.is_some_and(|previous| previous.key() != entry.key()) {
@@ -314,6 +393,14 @@ impl IndexMerge {
             (self.previous, done) = (last, done + merged.len());
         }
         Ok(Step::Unfinished)
+    }
+
+    /// Whether [plain](is_plain) `entries` all go to the first writer, and within this piece.
+    fn keeps_plain_entries(&self, entries: &[Entry]) -> bool {
+        let Garbage { clears, tagged, .. } = &self.garbage;
+        let bytes_max =
+            self.writers[0].size_bytes() + (entries.len() + BLOCK_ENTRIES_MAX) as u64 * ENTRY_BYTES_MAX;
+        clears.latest() == 0 && tagged.is_empty() && self.is_upper.is_none() && bytes_max < self.piece_bytes
     }
 
     pub fn finish(self) -> Result<Option<GrowingFilter>> {

@@ -10,7 +10,7 @@ use hexad_runtime::Reservation;
 
 use super::index_merge::GrowingFilter;
 use super::plan::Plan;
-use super::{DictionaryMerge, Garbage, IndexMerge, IsUpper, Step};
+use super::{DictionaryMerge, Garbage, IndexMerge, IsUpper, Step, further_memory_bytes};
 use crate::Retained;
 use crate::durability::NewPiece;
 use crate::entry::Key;
@@ -100,6 +100,8 @@ impl Job {
         if is_upper.is_some() && plan.order.is_some() {
             outputs.push(None);
         }
+        let mut charge = store.charge_merge();
+        charge.force_grow(further_memory_bytes(plan.order, plan.range.len()));
         Self {
             order: plan.order,
             progress: Progress { inputs: list[plan.range].iter().map(Run::number).collect(), outputs, floor },
@@ -109,7 +111,7 @@ impl Job {
             has_oldest_run,
             filter,
             writing: None,
-            _charge: store.charge_merge(),
+            _charge: charge,
         }
     }
 

@@ -23,9 +23,7 @@ use hexad_runtime::{File, Pool};
 use parking_lot::MutexGuard;
 
 pub(crate) use dictionary_merge::{DictionaryMerge, has_terms};
-pub(crate) use index_merge::{
-    Garbage, IndexMerge, Input, Sorted, for_each_batch, for_each_entry, merge_next,
-};
+pub(crate) use index_merge::{Garbage, IndexMerge, Input, Merger, Sorted, for_each_batch, for_each_entry};
 use job::Job;
 pub(crate) use job::Progress;
 pub use plan::MergeChoice;
@@ -37,10 +35,12 @@ use crate::piece::piece_bytes;
 use crate::run::{Run, Runs};
 use crate::store::{Layers, ShardStore};
 
-/// A merge holds a block and an index page of each input.
+/// A merge holds a block and an index page of each input. It takes more than this many only if memory and disk allow.
 pub(crate) const MERGE_WIDTH_MAX: usize = 16;
 /// Covers the inputs' blocks, an index page of terms, the output buffer, and the compressor's tables or a table of graphs' subjects.
 pub(crate) const MERGE_MEMORY_BYTES: usize = 4 << 20;
+/// A wide merge takes no more than one part in this many of the free disk, since several may be under way.
+const WIDE_DISK_PARTS: u64 = 3;
 /// While a node has no memory for another unfinished merge, those of up to this size are made in one step.
 const SMALL_MERGE_BYTES: u64 = 1 << 20;
 /// Merges that keep up leave fewer runs than this in a list.
@@ -117,6 +117,16 @@ impl Merges {
     }
 }
 
+/// What a merge holds of each input.
+fn input_bytes(list: Option<Order>) -> usize {
+    if list.is_some() { 40 << 10 } else { 80 << 10 }
+}
+
+/// What a merge of so many inputs needs beyond [`MERGE_MEMORY_BYTES`].
+fn further_memory_bytes(list: Option<Order>, width: usize) -> usize {
+    width.saturating_sub(MERGE_WIDTH_MAX) * input_bytes(list)
+}
+
 fn is_loaded(run: &Run) -> bool {
     run.last_piece().file().name.adopted_at != 0
 }
@@ -135,6 +145,9 @@ impl ShardStore {
             are_clears_crowded: self.memory.overhead_bytes(Pool::Memtable) > clears_bytes_max,
             spares_old_runs: self.shares_files.load(Relaxed),
             piece_bytes: self.piece_bytes(),
+            // Two wide merges leave room for a narrow one and a flush.
+            wide_memory_bytes: self.memory.limit(Pool::Background).saturating_sub(4 * MERGE_MEMORY_BYTES) / 2,
+            wide_disk_bytes: self.disk.checked_free_bytes() / WIDE_DISK_PARTS,
             writes_extras: self.disk.format().get() >= crate::file::EXTRAS_SINCE,
         }
     }
@@ -149,7 +162,7 @@ impl ShardStore {
         let merges = self.merges.lock();
         let (layers, retained) = self.layers_and_retained();
         !merges.is_idle()
-            || self.planner(&merges, &layers, &retained).next(lists(), MergeChoice::Any).is_some()
+            || self.planner(&merges, &layers, &retained).next(lists(), MergeChoice::Any, u64::MAX).is_some()
     }
 
     /// Whether some merge has been due for long, as after several bulk loads or under very many writes.
@@ -167,14 +180,18 @@ impl ShardStore {
     /// Whether a list has so many runs that scans suffer more from them than from a merge at full speed. That is
     /// well before writers are slowed.
     pub fn is_compaction_urgent(&self) -> bool {
-        let runs = &self.layers().runs;
-        let joined_runs = runs.index(Order::Pso).len().max(runs.index(Order::Pos).len());
-        joined_runs > USUAL_JOINED_RUNS_MAX || runs.depth() > USUAL_RUNS_MAX * 2 / 3
+        let joined_runs = self.list_len(Order::Pso).max(self.list_len(Order::Pos));
+        joined_runs > USUAL_JOINED_RUNS_MAX || self.longest_list() > USUAL_RUNS_MAX * 2 / 3
     }
 
     /// The most runs in any of its lists.
     pub fn longest_list(&self) -> usize {
         self.layers().runs.depth()
+    }
+
+    /// How many runs an ordering has.
+    pub fn list_len(&self, order: Order) -> usize {
+        self.layers().runs.index(order).len()
     }
 
     /// How many files its runs have in all its lists.
@@ -213,8 +230,12 @@ impl ShardStore {
     /// Whether the node has memory for one more unfinished merge, besides a flush. A merge keeps its buffers between
     /// its steps, so taking turns with the steps does not bound them. Two may be under way on any node.
     pub fn has_room_to_merge(&self) -> bool {
+        self.has_room_for_merge_with(0)
+    }
+
+    fn has_room_for_merge_with(&self, further_bytes: usize) -> bool {
         let bytes_max = self.memory.limit(Pool::Background).max(3 * MERGE_MEMORY_BYTES);
-        self.memory.used(Pool::Background) + 2 * MERGE_MEMORY_BYTES <= bytes_max
+        self.memory.used(Pool::Background) + 2 * MERGE_MEMORY_BYTES + further_bytes <= bytes_max
     }
 
     /// Does some milliseconds of the most urgent merge. False if there was nothing to do, if it has to wait for old snapshots to
@@ -241,16 +262,21 @@ impl ShardStore {
                 && job.sweeps_through.is_none()
                 && job.range_in(&runs).start < planner.spared_count(&runs)
         });
-        let (has_room, mut must_finish) = (self.has_room_to_merge(), false);
         // Only a much smaller merge interrupts one, which bounds how many are under way. A separation may have to wait, so any does.
         let current = merges.next_job(choice).map(|position| &merges.jobs[position]);
-        if let Some(plan) = planner.next(lists().filter(|&list| !merges.is_stepping(list)), choice)
-            && current.is_none_or(|job| plan.bytes < job.bytes / 8 || job.is_upper.is_some())
-            && (has_room || plan.bytes <= SMALL_MERGE_BYTES)
-        {
-            must_finish = !has_room;
-            merges.jobs.push(Job::new(self, &layers.runs, plan, None));
+        let bytes_max = current.filter(|job| job.is_upper.is_none()).map_or(u64::MAX, |job| job.bytes / 8);
+        let is_free = |&list: &Option<Order>| !merges.is_stepping(list);
+        let has_room = |plan: &Plan| {
+            // One that a node with more memory has begun must be ended all the same.
+            let further_bytes = further_memory_bytes(plan.order, plan.range.len());
+            self.has_room_for_merge_with(further_bytes.min(planner.wide_memory_bytes))
+        };
+        let (mut plan, mut must_finish) = (planner.next(lists().filter(is_free), choice, bytes_max), false);
+        if plan.as_ref().is_some_and(|plan| !has_room(plan)) {
+            plan = planner.next(lists().filter(is_free), choice, bytes_max.min(SMALL_MERGE_BYTES + 1));
+            must_finish = plan.as_ref().is_some_and(|plan| !has_room(plan));
         }
+        merges.jobs.extend(plan.map(|plan| Job::new(self, &layers.runs, plan, None)));
         drop(layers);
         self.step_next_job(merges, choice, must_finish)
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use hexad_model::{Commit, GraphTarget, Order};
 
-use super::MERGE_WIDTH_MAX;
+use super::{MERGE_WIDTH_MAX, input_bytes};
 use crate::Retained;
 use crate::clears::ClearLog;
 use crate::piece::IndexPiece;
@@ -39,30 +39,18 @@ pub enum MergeChoice {
     Any,
     /// Wide ones of the dictionary. No merge of another list goes on.
     Dictionary,
-    /// Those of full width, in lists with more runs than this.
+    /// Those of sixteen runs, in lists with more runs than this.
     ListsLongerThan(usize),
-    /// Those of the orderings that are even and of full width. They would be made however many runs are still to come.
-    Even,
+    /// Those of the orderings that are even, and have at least this many inputs or as many as memory allows.
+    Even(usize),
 }
 
 impl MergeChoice {
     pub(super) fn covers(self, list: Option<Order>) -> bool {
         match self {
             Self::Dictionary => list.is_none(),
-            Self::Even => list.is_some(),
+            Self::Even(_) => list.is_some(),
             Self::Any | Self::ListsLongerThan(_) => true,
-        }
-    }
-
-    fn allows(self, inputs: &[Run], runs: usize) -> bool {
-        let (width, bytes) = (inputs.len(), inputs.iter().map(Run::bytes).sum());
-        match self {
-            Self::Any => true,
-            Self::Dictionary => width >= LOADED_DICTIONARIES_WIDTH_MIN,
-            Self::ListsLongerThan(length) => width == MERGE_WIDTH_MAX && runs > length,
-            Self::Even => {
-                width == MERGE_WIDTH_MAX && inputs.iter().all(|it| it.bytes() * EVEN_PARTS <= bytes)
-            }
         }
     }
 }
@@ -82,6 +70,17 @@ impl Plan {
         let is_begun = runs[range.start].floor().is_some();
         Self { order, bytes: runs[range.clone()].iter().map(Run::bytes).sum(), range, is_begun }
     }
+
+    /// What it rewrites for each run that readers no longer pass, weighed by how often they read its list.
+    fn cost(&self) -> u64 {
+        let reads = match self.order {
+            Some(Order::Pso | Order::Pos) => 1024,
+            None => 128,
+            Some(Order::Spo | Order::Ops) => 32,
+            Some(Order::Sop | Order::Osp) => 1,
+        };
+        self.bytes * (1024 / reads) / self.range.len() as u64
+    }
 }
 
 pub(super) struct Planner<'a> {
@@ -93,13 +92,22 @@ pub(super) struct Planner<'a> {
     /// Whether to leave the old, large runs alone, because merging them would free no disk.
     pub spares_old_runs: bool,
     pub piece_bytes: u64,
+    /// For a merge of more than [`MERGE_WIDTH_MAX`] runs: the memory for its further inputs, and the disk for all.
+    pub wide_memory_bytes: usize,
+    pub wide_disk_bytes: u64,
     /// Whether new files have [extras](crate::file::Extras).
     pub writes_extras: bool,
 }
 
 impl Planner<'_> {
-    /// The smallest merge that is due. But one that was cut short holds disk, so no other is begun in its place.
-    pub fn next(&self, lists: impl Iterator<Item = Option<Order>>, choice: MergeChoice) -> Option<Plan> {
+    /// The merge of fewer than `bytes_max` that is due and gains most for its cost. But one that was cut short holds disk,
+    /// so no other is begun in its place.
+    pub fn next(
+        &self,
+        lists: impl Iterator<Item = Option<Order>>,
+        choice: MergeChoice,
+        bytes_max: u64,
+    ) -> Option<Plan> {
         // A merge replaces runs of the manifest, and a flush is due that makes all of them such.
         if !self.layers.unlisted.is_empty() {
             return None;
@@ -107,12 +115,11 @@ impl Planner<'_> {
         let plans = lists.filter(|&list| choice.covers(list)).flat_map(|order| {
             let runs = self.layers.runs.list(order);
             let first = self.spared_count(&runs);
-            let due =
-                self.due(order, &runs, first).filter(|range| choice.allows(&runs[range.clone()], runs.len()));
-            let ranges = [self.cut_short(&runs, first), due];
+            let ranges = [self.cut_short(&runs, first), self.due(order, &runs, first, choice)];
             ranges.map(|range| Some(Plan::new(order, &runs, range?)))
         });
-        plans.flatten().min_by_key(|plan| (!(plan.is_begun && self.busy.is_empty()), plan.bytes))
+        let fitting = plans.flatten().filter(|plan| plan.bytes < bytes_max);
+        fitting.min_by_key(|plan| (!(plan.is_begun && self.busy.is_empty()), plan.cost()))
     }
 
     /// How many of a list's oldest runs are left alone.
@@ -137,22 +144,74 @@ impl Planner<'_> {
         })
     }
 
-    fn due(&self, order: Option<Order>, runs: &[Run], first: usize) -> Option<Range<usize>> {
-        let Self { layers, retained, .. } = *self;
+    fn due(
+        &self,
+        order: Option<Order>,
+        runs: &[Run],
+        first: usize,
+        choice: MergeChoice,
+    ) -> Option<Range<usize>> {
         let is_taken = |run: &Run| run.floor().is_some() || self.busy.contains(&run.number());
         let free = runs.iter().rposition(is_taken).map_or(0, |last| last + 1).max(first);
         let sizes = Vec::from_iter(runs.iter().map(Run::bytes));
-        geometric_tail(&sizes, free, size_percent(order)).or_else(|| {
-            let runs = layers.runs.index(order?);
-            let cleared = (free..runs.len()).find(|&index| {
-                is_much_cleared(&runs[index], &layers.clears, retained)
-                    || self.writes_extras && gains_by_new_format(&runs[index])
-            });
-            cleared.map(|index| index..index + 1).or_else(|| {
-                much_deleted(runs, retained)
-                    .or_else(|| often_cleared(runs, &layers.clears, retained, self.are_clears_crowded))
-                    .filter(|_| free == 0)
-            })
+        // The oldest run that the runs after it have caught up with.
+        let start = (free..sizes.len()).find(|&index| is_caught_up(&sizes[index..], size_percent(order)));
+        let width_max = MERGE_WIDTH_MAX + self.wide_memory_bytes / input_bytes(order);
+        match choice {
+            MergeChoice::Any => match start {
+                Some(start) => self.widest(&sizes, start, width_max),
+                None => self.wasteful(order?, free),
+            },
+            MergeChoice::Dictionary => {
+                self.widest(&sizes, start?, width_max).filter(|it| it.len() >= LOADED_DICTIONARIES_WIDTH_MIN)
+            }
+            MergeChoice::ListsLongerThan(length) => {
+                let start =
+                    start.filter(|start| runs.len() > length && runs.len() - start >= MERGE_WIDTH_MAX)?;
+                smallest_neighbours(&sizes, start, MERGE_WIDTH_MAX)
+            }
+            MergeChoice::Even(width_min) => {
+                let is_even = |sizes: &[u64]| {
+                    sizes.iter().max().is_some_and(|most| most * EVEN_PARTS <= sizes.iter().sum())
+                };
+                let start = (start?..sizes.len()).find(|&index| is_even(&sizes[index..]))?;
+                self.widest(&sizes, start, width_max)
+                    .filter(|it| it.len() >= width_min.clamp(MERGE_WIDTH_MAX, width_max))
+            }
+        }
+    }
+
+    /// The runs from `start` on. If those are too many for one merge, the smallest neighbours go first, and no more of them
+    /// than leaves the rest for one merge. So a long list is merged as a tree, and no run is rewritten often.
+    fn widest(&self, sizes: &[u64], start: usize, width_max: usize) -> Option<Range<usize>> {
+        let count = sizes.len() - start;
+        let mut width = if count <= width_max {
+            count
+        } else {
+            (count - width_max + 1).clamp(MERGE_WIDTH_MAX, width_max)
+        };
+        loop {
+            let range = smallest_neighbours(sizes, start, width)?;
+            // The file of a load goes only when its merge ends.
+            if width <= MERGE_WIDTH_MAX || sizes[range.clone()].iter().sum::<u64>() <= self.wide_disk_bytes {
+                return Some(range);
+            }
+            width = MERGE_WIDTH_MAX.max(width / 2);
+        }
+    }
+
+    /// Runs from `free` on that hold much which nobody reads.
+    fn wasteful(&self, order: Order, free: usize) -> Option<Range<usize>> {
+        let Self { layers, retained, .. } = *self;
+        let runs = layers.runs.index(order);
+        let cleared = (free..runs.len()).find(|&index| {
+            is_much_cleared(&runs[index], &layers.clears, retained)
+                || self.writes_extras && gains_by_new_format(&runs[index])
+        });
+        cleared.map(|index| index..index + 1).or_else(|| {
+            much_deleted(runs, retained)
+                .or_else(|| often_cleared(runs, &layers.clears, retained, self.are_clears_crowded))
+                .filter(|_| free == 0)
         })
     }
 }
@@ -176,13 +235,6 @@ pub(super) fn is_overdue(order: Option<Order>, runs: &[Run], is_later_input: imp
 /// fewer runs. That pays in the orderings that joins use, since patterns mostly name their predicate.
 fn size_percent(order: Option<Order>) -> u64 {
     if matches!(order, Some(Order::Pso | Order::Pos)) { 300 } else { 100 }
-}
-
-/// From the oldest run at or after `first` that the runs after it have caught up with. If those are too many for
-/// one merge, the smallest neighbours go first, so that a long list is merged as a tree and no run is rewritten often.
-fn geometric_tail(sizes: &[u64], first: usize, percent: u64) -> Option<Range<usize>> {
-    let start = (first..sizes.len()).find(|&index| is_caught_up(&sizes[index..], percent))?;
-    smallest_neighbours(sizes, start, MERGE_WIDTH_MAX.min(sizes.len() - start))
 }
 
 /// The cheapest merge towards a list that one merge can take whole. `None` if it is that short already.

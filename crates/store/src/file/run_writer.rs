@@ -8,6 +8,7 @@ use hexad_model::{Error, Format, Id, Order, Result};
 use super::extras::{EXTRAS_SINCE, ExtrasWriter};
 use super::table_writer::{EntryWriter, Output};
 use super::{Root, Summary};
+use crate::codec::BLOCK_ENTRIES_MAX;
 use crate::entry::Entry;
 
 pub(super) const LISTED_GRAPHS_MAX: usize = 1024;
@@ -68,6 +69,19 @@ impl<W: Write> RunWriter<W> {
     pub(crate) fn push_entry(&mut self, entry: Entry) -> Result<()> {
         self.entries.pending.push(entry);
         if self.entries.is_block_full() { self.end_block() } else { Ok(()) }
+    }
+
+    pub(crate) fn push_entries(&mut self, mut entries: &[Entry]) -> Result<()> {
+        while !entries.is_empty() {
+            let (fitting, rest) =
+                entries.split_at(entries.len().min(BLOCK_ENTRIES_MAX - self.entries.pending.len()));
+            self.entries.pending.extend_from_slice(fitting);
+            entries = rest;
+            if self.entries.is_block_full() {
+                self.end_block()?;
+            }
+        }
+        Ok(())
     }
 
     /// About the size of the file so far. An entry that is not yet encoded counts as a byte.

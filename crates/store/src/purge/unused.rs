@@ -8,7 +8,7 @@ use hexad_model::{Commit, Id, Order, Result};
 use rustc_hash::FxHashMap;
 
 use crate::codec::TermBlock;
-use crate::compaction::{Input, Sorted, merge_next};
+use crate::compaction::{Input, Merger, Sorted};
 use crate::entry::Key;
 use crate::file::{Stream, id_of_term_key};
 use crate::run::{DictionaryRun, Run};
@@ -71,7 +71,8 @@ impl Snapshot {
         let mut unseen = FxHashMap::from_iter(ids.words.iter().map(|(&word, &bits)| (word, bits)));
         let mut used = IdSet::default();
         let (mut merged, mut count, mut previous) = (Vec::new(), 0, None::<Key>);
-        while merge_next(&mut inputs, &mut merged)? {
+        let mut inputs = Merger::new(inputs);
+        while inputs.next(&mut merged)? {
             for entry in &merged {
                 if previous.replace(entry.key()) != Some(entry.key()) && count > entries_max {
                     return Ok(IdPage { ids: used, next: previous });

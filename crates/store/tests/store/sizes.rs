@@ -124,10 +124,57 @@ fn even_merges_wait_for_sixteen_runs_of_a_size() {
             let mut quads = Quads::default();
             quads.apply(&numbered_commit(commit, 2000));
             store.adopt(commit, &stage(&env, &quads, &[]), None).unwrap();
-            while store.compact_step_of(MergeChoice::Even).unwrap() {}
+            while store.compact_step_of(MergeChoice::Even(16)).unwrap() {}
             let (merged, unmerged) = (commit as usize / 16, commit as usize % 16);
             assert_eq!((store.longest_list(), store.unmerged_loads()), (merged + unmerged, unmerged));
         }
+    });
+}
+
+/// A store with so many loads, whose subjects are mixed, and all their quads.
+fn after_loads(env: &Env, loads: u64) -> (ShardStore, Quads) {
+    let (store, mut all) = (open(env), Quads::default());
+    for commit in 1..=loads {
+        let mut changes = numbered_commit(commit, 300);
+        changes.inserts.iter_mut().for_each(|(_, quad)| quad.subject = Id(1 + quad.subject.0 % 1009));
+        let mut quads = Quads::default();
+        [&mut quads, &mut all].into_iter().for_each(|quads| quads.apply(&changes));
+        store.adopt(commit, &stage(env, &quads, &[]), None).unwrap();
+    }
+    env.disk.check_health();
+    (store, all)
+}
+
+#[test]
+fn hundreds_of_loads_are_merged_in_one_pass_and_the_orderings_of_joins_first() {
+    sim::run(0, async |world| {
+        let env = world.start_with_memory(1, 3 << 30);
+        let (store, quads) = after_loads(&env, 399);
+        let mut merged = Vec::new();
+        while store.compact_step().unwrap() {
+            assert!(env.memory.used(Pool::Background) <= env.memory.limit(Pool::Background));
+            let lengths = Order::ALL.map(|order| (order, store.list_len(order)));
+            assert!(lengths.iter().all(|(_, len)| [1, 399, 400].contains(len)), "{lengths:?}");
+            merged.extend(
+                lengths.iter().find(|(order, len)| *len == 1 && !merged.contains(order)).map(|it| it.0),
+            );
+        }
+        assert_eq!(merged.len(), 6);
+        assert!([Order::Pso, Order::Pos].iter().all(|order| merged[..2].contains(order)), "{merged:?}");
+        for order in Order::ALL {
+            check_order(&store.snapshot(399).unwrap(), &quads, order, &mut StdRng::seed_from_u64(2));
+        }
+    });
+}
+
+#[test]
+fn a_merge_is_no_wider_than_its_memory_allows() {
+    sim::run(0, async |world| {
+        let env = world.start_with_memory(1, 512 << 20);
+        let (store, _) = after_loads(&env, 200);
+        assert!(store.compact_step().unwrap());
+        let width = 201 - store.list_len(Order::Pso).min(store.list_len(Order::Pos));
+        assert!((17..200).contains(&width), "{width}");
     });
 }
 
