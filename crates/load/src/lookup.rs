@@ -1,7 +1,7 @@
 //! Questions to a shard's dictionary, in requests of bounded size.
 
 use hexad_model::{Commit, Id, Result, ShardId, TermList, TermRef};
-use hexad_node::load::{IdsOf, TermsOf};
+use hexad_node::load::{IdsOf, IdsOfNew, TermsOf};
 
 use crate::cluster::Cluster;
 
@@ -15,17 +15,34 @@ pub(crate) fn ids_of<'a>(
     at: Commit,
     terms: impl Iterator<Item = TermRef<'a>>,
 ) -> Result<Vec<Option<Id>>> {
+    ids_since(cluster, shard, None, at, terms)
+}
+
+/// As [`ids_of`], and quicker if the terms are known to have had no id at the commit `absent_at`.
+pub(crate) fn ids_since<'a>(
+    cluster: &Cluster,
+    shard: ShardId,
+    absent_at: Option<Commit>,
+    at: Commit,
+    terms: impl Iterator<Item = TermRef<'a>>,
+) -> Result<Vec<Option<Id>>> {
+    let absent_at =
+        absent_at.filter(|_| !cluster.is_confined() && cluster.layout().format >= IdsOfNew::SINCE);
     let mut terms = terms.peekable();
     let mut ids = Vec::new();
-    let mut call = IdsOf { shard, at, terms: TermList::default() };
+    let mut new =
+        IdsOfNew { absent_at: absent_at.unwrap_or(0), call: IdsOf { shard, at, terms: TermList::default() } };
     while let Some(term) = terms.next() {
-        call.terms.push(term);
-        if call.terms.size_bytes() >= BATCH_BYTES
-            || call.terms.len() == IdsOf::TERMS_MAX
+        new.call.terms.push(term);
+        if new.call.terms.size_bytes() >= BATCH_BYTES
+            || new.call.terms.len() == IdsOf::TERMS_MAX
             || terms.peek().is_none()
         {
-            ids.extend(cluster.ask_shard(shard, &call)?);
-            call.terms.clear();
+            ids.extend(match absent_at {
+                Some(_) => cluster.ask_shard(shard, &new)?,
+                None => cluster.ask_shard(shard, &new.call)?,
+            });
+            new.call.terms.clear();
         }
     }
     Ok(ids)

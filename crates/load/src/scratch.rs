@@ -99,7 +99,7 @@ impl Scratch {
     }
 }
 
-impl Write for Scratch {
+impl Write for &Scratch {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.put(bytes)?;
         Ok(bytes.len())

@@ -190,6 +190,15 @@ impl Snapshot {
         })
     }
 
+    /// As [`Snapshot::ids_of`], for terms that are known to have had no id at the commit `absent_at`. It passes older runs by.
+    pub fn ids_of_new(&self, terms: &TermList, bands: &Bands, absent_at: Commit) -> Result<Vec<Option<Id>>> {
+        let mut dictionaries = self.0.runs().dictionaries.clone();
+        dictionaries.retain(|run| run.pieces.iter().any(|piece| piece.inventory().last_commit() > absent_at));
+        let runs = Arc::new(Runs { dictionaries, ..Runs::default() });
+        let layers = Arc::new(Layers { runs, ..Layers::clone(&self.0.layers) });
+        Self(Arc::new(View { layers, ..View::clone(&self.0) })).ids_of(terms, bands)
+    }
+
     /// As [`Snapshot::ids_of`], for the `terms` of these `ids`. A term that was numbered twice gives its first id.
     pub fn first_ids(&self, ids: &[Id], terms: &TermList) -> Result<Vec<Option<Id>>> {
         crate::dictionary::ids_of(&self.0, terms, |position, _| ids[position].bucket())

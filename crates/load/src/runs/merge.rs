@@ -11,13 +11,14 @@ use crate::scratch::{Extent, Extents, ScratchSpace};
 
 /// No entry is this, since no term has the id `u64::MAX`.
 const ENDED: Entry = Tournament::ENDED;
+const EMITTED_ENTRIES: usize = 512;
 
 /// If the pieces' buffers would not fit in `budget_bytes`, some are merged beforehand.
 pub(super) fn merge(
     pieces: Extents,
     budget_bytes: usize,
     space: &Arc<ScratchSpace>,
-    emit: impl FnMut(Entry) -> Result<()>,
+    emit: impl FnMut(&[Entry]) -> Result<()>,
 ) -> Result<()> {
     let ways_max = (budget_bytes / BUFFER_BYTES).max(2);
     let (mut pieces, mut longer) = (pieces.iter(), VecDeque::new());
@@ -29,26 +30,32 @@ pub(super) fn merge(
         }
         let mut scratch = space.create()?;
         let mut merged = SortedWriter::new(&mut scratch);
-        merge_at_once(next.take(ways_max.min(count - ways_max + 1)), |entry| merged.push(entry))?;
+        merge_at_once(next.take(ways_max.min(count - ways_max + 1)), |entries| {
+            entries.iter().try_for_each(|entry| merged.push(*entry))
+        })?;
         longer.push_back(merged.finish()?);
     }
 }
 
 fn merge_at_once(
     pieces: impl Iterator<Item = std::io::Result<Extent>>,
-    mut emit: impl FnMut(Entry) -> Result<()>,
+    mut emit: impl FnMut(&[Entry]) -> Result<()>,
 ) -> Result<()> {
     let mut readers = pieces.map(|piece| piece.map(SortedReader::new)).collect::<Result<Vec<_>, _>>()?;
     let mut tournament = Tournament::new(readers.iter_mut().map(next_key).collect::<Result<_>>()?);
-    let mut previous = ENDED;
+    let (mut previous, mut merged) = (ENDED, Vec::with_capacity(EMITTED_ENTRIES));
     while let Some((winner, &entry)) = tournament.winner() {
-        if entry != previous {
-            emit(entry)?;
+        if (0..4).fold(0, |bits, column| bits | (entry[column] ^ previous[column])) != 0 {
+            merged.push(entry);
             previous = entry;
+        }
+        if merged.len() == EMITTED_ENTRIES {
+            emit(&merged)?;
+            merged.clear();
         }
         tournament.advance(next_key(&mut readers[winner])?);
     }
-    Ok(())
+    emit(&merged)
 }
 
 #[inline(always)]
@@ -85,8 +92,8 @@ mod tests {
                 writer.finish().unwrap()
             });
             let mut merged = Vec::new();
-            let emit = |entry| {
-                merged.push(entry);
+            let emit = |entries: &[Entry]| {
+                merged.extend_from_slice(entries);
                 Ok(())
             };
             merge(extents.collect(), ways_max * BUFFER_BYTES, &space, emit).unwrap();

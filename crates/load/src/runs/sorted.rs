@@ -1,9 +1,7 @@
-//! Sorted index entries in a scratch file.
+//! Index entries in a scratch file. They take the least room when they are sorted.
 //!
 //! An entry is a two-byte header with four lengths, and then each column XORed with the one above it, without
 //! its leading zero bytes. The tag is rotated to the bottom first, so that a stored id is a small number.
-
-use std::io::Write;
 
 use hexad_model::{Id, Result};
 
@@ -30,7 +28,7 @@ impl<'a> SortedWriter<'a> {
         Self { start: scratch.len(), scratch, buffer, filled: 0, previous: [0; 4] }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, entry: Entry) -> Result<()> {
         let out = &mut self.buffer[self.filled..][..ENTRY_BYTES_MAX];
         let (mut header, mut end) = (0u16, 2);
@@ -45,16 +43,22 @@ impl<'a> SortedWriter<'a> {
         self.previous = entry;
         self.filled += end;
         if self.filled >= BUFFER_BYTES {
-            self.scratch.write_all(&self.buffer[..self.filled])?;
+            self.scratch.put(&self.buffer[..self.filled])?;
             self.filled = 0;
         }
         Ok(())
     }
 
     pub fn finish(self) -> Result<Extent> {
-        self.scratch.write_all(&self.buffer[..self.filled])?;
+        self.scratch.put(&self.buffer[..self.filled])?;
         Ok(self.scratch.since(self.start))
     }
+}
+
+pub(super) fn write(scratch: &mut Scratch, entries: &[Entry]) -> Result<Extent> {
+    let mut writer = SortedWriter::new(scratch);
+    entries.iter().try_for_each(|entry| writer.push(*entry))?;
+    writer.finish()
 }
 
 pub(super) struct SortedReader {
@@ -71,7 +75,7 @@ impl SortedReader {
         Self { unread: extent, buffer: Vec::new(), position: 0, end: 0, previous: [0; 4] }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn next(&mut self) -> Result<Option<Entry>> {
         if self.end - self.position < ENTRY_BYTES_MAX {
             self.refill()?;

@@ -23,7 +23,9 @@ const _: () = assert!(PREFIX_BYTES_MAX >= Band::PREFIX_BYTES_MAX + char::MAX.len
 const READ_BYTES_MIN: usize = 1 << 10;
 const READ_BYTES_MAX: usize = 64 << 10;
 /// What a table's term takes while the table is sorted.
-const SORTED_TERM_BYTES: usize = size_of::<(Key<&str>, u32)>();
+const SORTED_TERM_BYTES: usize = size_of::<Key<&str>>() + size_of::<Ranked>();
+/// So few terms are sorted by comparing their texts.
+const COMPARED_TERMS_MAX: usize = 6;
 /// What a window's use takes, with the ids that go with its term.
 const USE_BYTES: usize = 40;
 
@@ -86,17 +88,45 @@ pub(super) fn sort(
     Ok((batches, numbers))
 }
 
+/// Eight bytes of a key, and its position among the keys.
+type Ranked = (u64, u32);
+
+/// Sorts by eight bytes at a time. Terms have long beginnings in common, which a comparison would pass each time.
+fn in_order(keys: &[Key<&str>]) -> Vec<Ranked> {
+    fn sort_from(depth: usize, ranked: &mut [Ranked], keys: &[Key<&str>]) {
+        if ranked.len() <= COMPARED_TERMS_MAX || depth >= PREFIX_BYTES_MAX {
+            return ranked.sort_unstable_by_key(|&(_, position)| &keys[position as usize]);
+        }
+        for (word, position) in ranked.iter_mut() {
+            let rest = keys[*position as usize].prefix.as_bytes().get(depth..).unwrap_or_default();
+            let padded = || std::array::from_fn(|index| rest.get(index).copied().unwrap_or(0));
+            *word = u64::from_be_bytes(rest.first_chunk().copied().unwrap_or_else(padded));
+        }
+        sort_by_word(depth + size_of::<u64>(), ranked, keys);
+    }
+
+    fn sort_by_word(next_depth: usize, ranked: &mut [Ranked], keys: &[Key<&str>]) {
+        ranked.sort_unstable_by_key(|&(word, _)| word);
+        ranked.chunk_by_mut(|a, b| a.0 == b.0).for_each(|equal| sort_from(next_depth, equal, keys));
+    }
+
+    let places = keys.iter().map(|key| u64::from(key.bucket) << u8::BITS | key.kind as u64);
+    let mut ranked = Vec::from_iter(places.zip(0..));
+    sort_by_word(0, &mut ranked, keys);
+    ranked
+}
+
 /// Each term is written as its hash, its number, the lengths of its prefix and of the rest, and its text.
 fn write_sorted(table: &TermTable, bands: &Bands, scratch: &mut Scratch) -> io::Result<Extent> {
     let keys = table.iter().map(|term| {
         let text = term.encoded();
         Key::new(&text[..text.floor_char_boundary(PREFIX_BYTES_MAX)], term.stable_hash(), bands)
     });
-    let mut keys = Vec::from_iter(keys.zip(0u32..));
-    keys.sort_unstable();
+    let keys = Vec::from_iter(keys);
     let start = scratch.len();
-    let mut output = BufWriter::with_capacity(WRITE_BYTES, &mut *scratch);
-    for (Key { prefix, hash, .. }, number) in keys {
+    let mut output = BufWriter::with_capacity(WRITE_BYTES, &*scratch);
+    for (_, number) in in_order(&keys) {
+        let Key { prefix, hash, .. } = keys[number as usize];
         let text = table.get(number as usize).encoded();
         output.write_all(bytemuck::bytes_of(&hash))?;
         output.write_all(bytemuck::bytes_of(&[

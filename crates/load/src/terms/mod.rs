@@ -179,7 +179,7 @@ fn build_dictionaries(
 
 /// Gives the list's name.
 fn write_list(scratch: &mut Scratch, partitions: &[NumberedPartition]) -> Result<String> {
-    let mut writer = ListWriter::new(scratch, ListKind::Terms);
+    let mut writer = ListWriter::new(&*scratch, ListKind::Terms);
     partitions.iter().try_for_each(|it| it.visit_new_terms(|_, term| writer.push_term(term)))?;
     writer.finish()
 }
@@ -190,7 +190,7 @@ fn write_dictionary(
     partitions: &[NumberedPartition],
     first: &ShardCounters,
 ) -> Result<()> {
-    let mut writer = DictionaryWriter::new(BufWriter::with_capacity(WRITE_BYTES, scratch))
+    let mut writer = DictionaryWriter::new(BufWriter::with_capacity(WRITE_BYTES, &*scratch))
         .in_format(job.session.cluster.layout().format);
     partitions
         .iter()

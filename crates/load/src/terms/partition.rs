@@ -73,12 +73,13 @@ impl Wave<'_> {
         &'a self,
         core: &mut Option<Core<'a>>,
         shard: ShardId,
+        absent_at: Option<Commit>,
         at: Commit,
         terms: impl Iterator<Item = TermRef<'t>>,
     ) -> Result<std::vec::IntoIter<Option<Id>>> {
         self.cluster.stop.check()?;
         *core = None;
-        let ids = lookup::ids_of(self.cluster, shard, at, terms)?;
+        let ids = lookup::ids_since(self.cluster, shard, absent_at, at, terms)?;
         *core = Some(self.cores.take());
         Ok(ids.into_iter())
     }
@@ -104,7 +105,7 @@ pub(super) fn number(
         // Where no id was ever given out there is nothing to look up, which is everywhere in a first load.
         let may_exist = |(bucket, kind)| wave.counters.get(kind, bucket) > 0;
         let asked = terms.iter().filter(|(place, _)| may_exist(*place)).map(|(_, term)| *term);
-        let mut answers = wave.ids_of(&mut core, shard, wave.started_at, asked)?;
+        let mut answers = wave.ids_of(&mut core, shard, None, wave.started_at, asked)?;
 
         let (mut ids, mut segment) = (Vec::with_capacity(terms.len()), Vec::new());
         for group in terms.chunk_by(|a, b| a.0 == b.0) {
@@ -185,8 +186,10 @@ impl NumberedPartition {
                 .map(|_| self.windows.new_terms.get(window)?.read_compressed())
                 .transpose()?;
             let asked = text.iter().flat_map(|text| segment_terms(text));
-            let mut winners =
-                adopted.contested_at.map(|at| wave.ids_of(&mut core, self.shard, at, asked)).transpose()?;
+            let mut winners = adopted
+                .contested_at
+                .map(|at| wave.ids_of(&mut core, self.shard, Some(wave.started_at), at, asked))
+                .transpose()?;
 
             let mut ids: Vec<u64> = bytemuck::pod_collect_to_vec(&self.windows.ids.get(window)?.read_all()?);
             for id in ids.iter_mut().filter(|id| Id(**id).is_temporary()) {

@@ -4,7 +4,9 @@ use std::fmt;
 use std::time::Duration;
 
 use hexad_log::{LoadId, LoadOutcome, LoadRecord, LoadStep, Outcome, Record};
-use hexad_model::{Commit, Epoch, Error, Id, Layout, NodeId, Order, Quad, Result, ShardId, TermList};
+use hexad_model::{
+    Bands, Commit, Epoch, Error, Format, Id, Layout, NodeId, Order, Quad, Result, ShardId, TermList,
+};
 use hexad_runtime::{Pool, Reservation};
 use hexad_store::Snapshot;
 use hexad_stored::named::Named;
@@ -365,6 +367,18 @@ pub struct IdsOf {
 impl IdsOf {
     /// The most terms that one call may have.
     pub const TERMS_MAX: usize = 8192;
+
+    async fn look_up(
+        self,
+        node: &Node,
+        find: impl FnOnce(&Snapshot, &TermList, &Bands) -> Result<Vec<Option<Id>>> + Send + 'static,
+    ) -> Result<Vec<Option<Id>>> {
+        // A call that waits for a commit holds no turn.
+        drop(node.replicas().latest_snapshot(self.shard, self.at).await?);
+        let (log, _turn) = (node.log().clone(), node.load_quotas.turn_to_look_up().await?);
+        read(node, self.shard, self.at, move |snapshot| find(&snapshot, &self.terms, &log.layout().bands))
+            .await
+    }
 }
 
 impl Call for IdsOf {
@@ -374,10 +388,30 @@ impl Call for IdsOf {
     type Reply = Vec<Option<Id>>;
 
     async fn answer(self, node: &Node) -> Result<Self::Reply> {
-        // A call that waits for a commit holds no turn.
-        drop(node.replicas().latest_snapshot(self.shard, self.at).await?);
-        let (log, _turn) = (node.log().clone(), node.load_quotas.turn_to_look_up().await?);
-        read(node, self.shard, self.at, move |snapshot| snapshot.ids_of(&self.terms, &log.layout().bands))
+        self.look_up(node, Snapshot::ids_of).await
+    }
+}
+
+/// As [`IdsOf`], for terms that had no id at the commit `absent_at`. Most of a large dictionary is older, and is not read.
+#[derive(Serialize, Deserialize)]
+pub struct IdsOfNew {
+    pub absent_at: Commit,
+    pub call: IdsOf,
+}
+
+impl IdsOfNew {
+    pub const SINCE: Format = Format::V17;
+}
+
+impl Call for IdsOfNew {
+    const PATH: &'static str = "/load/new-ids";
+    const TIMEOUT: Duration = IdsOf::TIMEOUT;
+    const WORKING_BYTES: usize = IdsOf::WORKING_BYTES;
+    type Reply = Vec<Option<Id>>;
+
+    async fn answer(self, node: &Node) -> Result<Self::Reply> {
+        self.call
+            .look_up(node, move |snapshot, terms, bands| snapshot.ids_of_new(terms, bands, self.absent_at))
             .await
     }
 }

@@ -39,8 +39,8 @@ pub(crate) use backlog::{CommitTurn, admit as admit_commit, are_files_scarce, re
 pub use bands::SetBands;
 pub use calls::{
     ADDRESSEE_HEADER, Audience, Call, CountQuads, GetAudience, GetDeadAfter, GetHistory, GetIntroducer,
-    GetLayout, History, INTRODUCER_HEADER, IdsOf, ListStaged, QuadsAfter, ReadCommit, TermsOf, addressee,
-    append_for_admin, first_terms, knows_introducer,
+    GetLayout, History, INTRODUCER_HEADER, IdsOf, IdsOfNew, ListStaged, QuadsAfter, ReadCommit, TermsOf,
+    addressee, append_for_admin, first_terms, knows_introducer,
 };
 pub(crate) use confined::answer_peers;
 pub use formats::{FORMATS_HEADER, check_formats, known_formats, wrong_version};

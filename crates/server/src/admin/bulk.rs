@@ -19,8 +19,8 @@ use hexad_node::backup::{
 use hexad_node::load::confined::{self, ConfinedClient};
 use hexad_node::load::{
     ADDRESSEE_HEADER, Audience, Call, CountQuads, CountTriples, FORMATS_HEADER, GetAudience, GetDeadAfter,
-    GetHistory, GetIntroducer, GetLayout, Grant, History, INTRODUCER_HEADER, IdsOf, ListStaged, QuadsAfter,
-    ReadCommit, SENT_AFTER_HEADER, SetBands, TermsOf, Upload, WriteLoad, WriteQuads, addressee,
+    GetHistory, GetIntroducer, GetLayout, Grant, History, INTRODUCER_HEADER, IdsOf, IdsOfNew, ListStaged,
+    QuadsAfter, ReadCommit, SENT_AFTER_HEADER, SetBands, TermsOf, Upload, WriteLoad, WriteQuads, addressee,
     append_for_admin, check_formats, knows_introducer, wrong_version,
 };
 use hexad_runtime::{Pool, Reservation};
@@ -53,6 +53,7 @@ pub fn routes() -> Router<Arc<Server>> {
         .route(GetLayout::PATH, post(answer::<GetLayout>))
         .route(ReadCommit::PATH, post(answer::<ReadCommit>))
         .route(IdsOf::PATH, post(answer::<IdsOf>))
+        .route(IdsOfNew::PATH, post(answer::<IdsOfNew>))
         .route(TermsOf::PATH, post(answer_terms))
         .route(CountQuads::PATH, post(answer::<CountQuads>))
         .route(CountTriples::PATH, post(answer::<CountTriples>))

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use hexad_model::{Commit, GraphTarget, Order};
 
-use super::{MERGE_WIDTH_MAX, input_bytes};
+use super::{MERGE_WIDTH_MAX, input_bytes, is_loaded};
 use crate::Retained;
 use crate::clears::ClearLog;
 use crate::piece::IndexPiece;
@@ -28,8 +28,10 @@ const ENTRIES_PER_CLEAR: u64 = 10_000;
 const YOUNG_PARTS: u64 = 16;
 /// No more runs than this are spared in a list, so that it stays short however long that lasts.
 const SPARED_RUNS_MAX: usize = 12;
-/// Look-ups then pass about eight runs, and each of hundreds of loads is rewritten three or four times.
-const LOADED_DICTIONARIES_WIDTH_MIN: usize = 12;
+/// Amid loads, their dictionaries are merged so many at a time, and the results only once the list is this long. So 400 loads
+/// are rewritten once, and look-ups pass about twenty runs. A run costs a look-up a thirtieth of what a rewrite costs a term.
+const LOADED_DICTIONARIES_WIDTH_MIN: usize = 20;
+const LOADED_DICTIONARIES_MAX: usize = 2 * LOADED_DICTIONARIES_WIDTH_MIN;
 /// A merge is even if no input has more than one part in this many of it.
 const EVEN_PARTS: u64 = 4;
 
@@ -163,7 +165,10 @@ impl Planner<'_> {
                 None => self.wasteful(order?, free),
             },
             MergeChoice::Dictionary => {
-                self.widest(&sizes, start?, width_max).filter(|it| it.len() >= LOADED_DICTIONARIES_WIDTH_MIN)
+                let is_long = runs.len() > LOADED_DICTIONARIES_MAX;
+                let start = (start?..runs.len()).find(|&index| is_long || is_loaded(&runs[index]))?;
+                self.widest(&sizes, start, width_max)
+                    .filter(|_| runs.len() - start >= LOADED_DICTIONARIES_WIDTH_MIN)
             }
             MergeChoice::ListsLongerThan(length) => {
                 let start =

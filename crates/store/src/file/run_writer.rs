@@ -60,7 +60,7 @@ impl<W: Write> RunWriter<W> {
 
     /// Adds a quad, as [`Order::key`] gives it. Each must be greater than the one before; if one is not, this
     /// call or a later one fails.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, columns: [Id; 4]) -> Result<()> {
         self.push_entry(Entry::new(columns.map(|id| id.0), 0, true))
     }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use hexad_model::{Bands, Error, GraphTarget, Id, Order, Quad, ShardChanges, Side, Term};
 use hexad_runtime::{Env, Pool, sim};
-use hexad_store::{Cache, Matches, MergeChoice, ShardStore};
+use hexad_store::{Cache, DictionaryWriter, Matches, MergeChoice, ShardStore};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -163,6 +163,38 @@ fn hundreds_of_loads_are_merged_in_one_pass_and_the_orderings_of_joins_first() {
         assert!([Order::Pso, Order::Pos].iter().all(|order| merged[..2].contains(order)), "{merged:?}");
         for order in Order::ALL {
             check_order(&store.snapshot(399).unwrap(), &quads, order, &mut StdRng::seed_from_u64(2));
+        }
+    });
+}
+
+#[test]
+fn amid_loads_a_dictionary_is_rewritten_once_and_new_terms_are_sought_only_in_later_runs() {
+    sim::run(0, async |world| {
+        let env = world.start_with_memory(1, 3 << 30);
+        let (store, mut all) = (open(&env), BTreeMap::new());
+        let changes = |commit| numbered_commit(commit, 200);
+        env.disk.check_health();
+        for commit in 1..=210 {
+            let ShardChanges { term_ids, terms, .. } = changes(commit);
+            let terms = Vec::from_iter(term_ids.into_iter().zip(terms.iter().map(|term| term.to_owned())));
+            let mut writer = DictionaryWriter::new(Vec::new());
+            let sorted = BTreeMap::from_iter(terms.iter().map(|(id, term)| ((id.bucket(), *id), term)));
+            sorted.iter().for_each(|((_, id), term)| writer.push(*id, term.as_ref()).unwrap());
+            env.disk.write_atomically("staged", &writer.finish().unwrap()).unwrap();
+            store.adopt(commit, &["staged"], None).unwrap();
+            all.extend(terms.into_iter().map(|(id, term)| (term, id)));
+            while store.compact_step_of(MergeChoice::Dictionary).unwrap() {}
+            assert_eq!(store.longest_list() as u64, commit / 20 + commit % 20);
+        }
+        let snapshot = store.snapshot(210).unwrap();
+        check_terms(&snapshot, &all);
+        // The terms of commit 190 are now in a run with those up to 200.
+        for (commit, absent_at, is_found) in
+            [(190, 189, true), (190, 200, false), (205, 204, true), (205, 205, false)]
+        {
+            let ShardChanges { term_ids, terms, .. } = changes(commit);
+            let ids = snapshot.ids_of_new(&terms, &Bands::default(), absent_at).unwrap();
+            assert_eq!(ids, Vec::from_iter(term_ids.into_iter().map(|id| is_found.then_some(id))));
         }
     });
 }
