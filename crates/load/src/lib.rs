@@ -7,7 +7,7 @@
 //! input   parse in parallel into chunks: distinct terms, and quads of small numbers
 //! terms   in waves of shards: find the new terms, reserve ids, stage dictionaries, have them adopted, check for races
 //! hubs    declare the objects that the load's own counts show to be hubs
-//! runs    sort each chunk six ways, merge into one run for each shard and order, stage them
+//! runs    deal the quads out among the shards, sort them into one run for each shard and order, stage them
 //! load    commit, once two zones hold every shard's runs
 //! ```
 //!

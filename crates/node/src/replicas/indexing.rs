@@ -63,6 +63,7 @@ fn must_wait(shared: &Shared, store: &ShardStore, waited: Duration) -> bool {
     let (unindexed_bytes, word_bytes) = store.unindexed_and_word_bytes();
     let has_slowed_searches = word_bytes > 0 && unindexed_bytes > WAITING_BYTES_MAX;
     waited < POLL_INTERVAL
+        || store.has_too_many_runs(0)
         || (waited < LOAD_WAIT_MAX && !shared.log.layout().loads.is_empty())
         || (waited < MERGE_WAIT_MAX && !has_slowed_searches && store.needs_compaction())
 }

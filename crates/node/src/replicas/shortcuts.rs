@@ -50,8 +50,8 @@ pub(super) async fn keep_shortcuts(
             let store = store.clone();
             check(shared.env.tasks.blocking_in_background(move || store.review_derived().map(drop)).await);
         }
-        // A bulk load needs the cores and the disk.
-        if !shared.log.layout().loads.is_empty() {
+        // Bulk loads and their merges need the cores and the disk, and replace the runs.
+        if !shared.log.layout().loads.is_empty() || store.has_too_many_runs(0) {
             continue;
         }
         refilter(shared, store, store.refilter_runs_of(FILTERED_ENTRIES_MIN)).await;
