@@ -18,7 +18,7 @@ The graph has 30 million triples, on six nodes with two shards.
 | Keys were stored, made distinct elsewhere, and then sent to their shard. | The stage that stores the rows takes them there. A few rows are not stored, but found twice. | the keys of a closure: 3 stages, 1 or none |
 | Each arm of a `UNION` had its own stages and tasks. | Triples that both arms have are matched once. Arms that are [stars](../crates/exec/src/planner/star.rs) run in one task. | two restrictions on one hop: 3 stages, none |
 | `?a != ?b` fetched text unless one side stood as a subject. | The ids decide whenever either is an IRI, a column at a time. | 15.1 ms of CPU, 5.1 |
-| Top-k completed every row, and built its sort key. | Rows go on [best first](../crates/exec/src/operator/rank.rs), and the rest are dropped once k have come through. | the newest 20 of about 120,000 papers: 58 ms of CPU, 22 |
+| Top-k completed every row, and built its sort key. | Rows go on [best first](../crates/exec/src/operator/top/best_first.rs), and the rest are dropped once k have come through. | the newest 20 of about 120,000 papers: 58 ms of CPU, 22 |
 | `EXISTS` always started from the outer rows. | A far smaller inner pattern goes first. | 284,630 rows tested, 9 |
 | A range was a scan. | It is a [seek](../crates/exec/src/planner/range.rs), if a count on the nearest shard shows that it is narrow. | 284,630 masses read; 16 ms, 4 |
 | `a/rdfs:subClassOf*` expected an average class, and shipped a hub's 474,000 members to test 2,800 keys. | Hubs among keys that the coordinator holds are counted, and the group is planned again. | 474,386 rows shipped, 2,765 |

@@ -83,6 +83,8 @@ pub struct Limits {
 pub(crate) struct Budget {
     pub env: Env,
     pub limits: Limits,
+    /// How many walks along an ordered list have found their top rows, and how many were given up.
+    pub walks: [AtomicU64; 2],
     long_shares: AtomicUsize,
     /// What each client holds in large grants, if anything.
     large_bytes: Mutex<FxHashMap<ClientKey, usize>>,
@@ -100,6 +102,7 @@ impl Budget {
         Ok(Arc::new(Self {
             env: env.clone(),
             limits,
+            walks: Default::default(),
             long_shares: AtomicUsize::new(0),
             large_bytes: Mutex::default(),
             spilled_bytes: AtomicU64::new(0),

@@ -111,6 +111,17 @@ fn add_node(page: &mut Page, server: &Server) {
     let tasks = server.node.tasks_running() as u64;
     page.gauge("hexad_tasks_running", "Pieces of any node's queries that run here.", tasks);
     page.gauge("hexad_spilled_bytes", "The size of queries' spill files.", server.node.spilled_bytes());
+    let [walks, failed_walks] = server.node.top_walks().map(|count| count as f64);
+    page.counter(
+        "hexad_top_walks_total",
+        "Tasks that took the rows of an ORDER BY from an ordered list.",
+        walks,
+    );
+    page.counter(
+        "hexad_top_walks_failed_total",
+        "Tasks that found too few rows there, and scanned.",
+        failed_walks,
+    );
     let scans = server.node.purge_scans() as f64;
     page.counter(
         "hexad_purge_scans_total",

@@ -62,7 +62,9 @@ pub use codec::exercise_decoders;
 pub use compaction::{IsUpper, MergeChoice, Separation};
 pub use copy::{Checkpoint, ListedIds, PartialCopy, graphs_in, highest_ids_in};
 pub use derive::Inherited;
-pub use derived::{Class, Derived, SEEK_WORK, Unsettled};
+pub use derived::{
+    Class, Collation, Derived, MemberKey, Ordered, OrderedList, OrderedRange, SEEK_WORK, Unsettled,
+};
 pub use diff::{Change, DiffPage, Losses, diff};
 pub use estimate::Estimate;
 pub use extract::{Extracted, ExtractedFiles, ExtractedPart, Extraction};

@@ -7,6 +7,7 @@ mod limited;
 mod numbers;
 mod purge;
 mod snapshots;
+mod tops;
 mod turns;
 
 use hexad_tests::Cluster;

@@ -138,6 +138,11 @@ impl Engine {
         self.worker.tasks_running()
     }
 
+    /// How many tasks have found their top rows by an ordered list, and how many have tried in vain.
+    pub fn top_walks(&self) -> [u64; 2] {
+        self.worker.budget.walks.each_ref().map(|count| count.load(std::sync::atomic::Ordering::Relaxed))
+    }
+
     pub fn spilled_bytes(&self) -> u64 {
         self.worker.budget.spilled_bytes()
     }

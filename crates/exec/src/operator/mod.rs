@@ -18,8 +18,6 @@ mod matching;
 mod matching_by_value;
 mod nested;
 mod parts;
-mod rank;
-mod rank_by_text;
 mod reduce;
 mod reshape;
 mod row_caps;
@@ -34,6 +32,7 @@ mod step;
 mod test_here;
 mod text;
 mod ties;
+mod top;
 mod workspace;
 
 use hexad_model::Result;
@@ -53,6 +52,7 @@ pub(crate) use self::site::{Scope, Site};
 use self::step::{BoxOperator, flat_map, map};
 pub(crate) use self::test_here::Copies;
 pub(crate) use self::text::Terms;
+pub(crate) use self::top::walk;
 pub(crate) use self::workspace::Workspace;
 use crate::physical::Op;
 
@@ -83,8 +83,8 @@ fn add_operators<'a>(
         }
         Op::Sample(stride) => reshape::sample(*stride),
         Op::Call(call) | Op::StrictCall(call) => coroutine(|input| Ok(service::call(site, call, input)))?,
-        Op::Rank(ranking) => rank::best_first(site, *ranking),
-        Op::RankByText(ranking) => rank_by_text::best_first(site, *ranking),
+        Op::Rank(ranking) => top::by_number(site, *ranking),
+        Op::RankByText(ranking) => top::by_text(site, *ranking),
         Op::SkipRepeats => reshape::skip_repeats(),
         Op::Sort => sort::sort(site),
         Op::Slice { offset, limit } => reshape::slice(*offset, *limit),

@@ -8,7 +8,7 @@ use std::ops::ControlFlow::{Break, Continue};
 use hexad_model::{Id, Result, TermRef};
 use hexad_plan::{TieBreakers, Var};
 use hexad_runtime::Pool;
-use hexad_sparql::{Expr, ordinal, sort_key};
+use hexad_sparql::{Expr, sort_key};
 
 use super::bounds::FirstKey;
 use super::formula::Metered;
@@ -206,7 +206,7 @@ impl SortKeys<'_> {
         if let Some((bounds, before)) = &mut self.page {
             return bounds.keep_by_first_key(site, key, rows, before);
         }
-        let last = self.top.map(|_| site.top_bound().lock().clone()).unwrap_or_default();
+        let last = self.top.map(|_| site.threshold().lock().key.clone()).unwrap_or_default();
         let rows = self.without_lost_ties(rows, &last);
         let bounds = Bounds { last, ..Bounds::default() };
         if bounds.last.is_empty() { Ok(rows) } else { bounds.keep_by_first_key(site, key, rows, &mut 0) }
@@ -256,19 +256,13 @@ impl SortKeys<'_> {
             self.best.append(rows);
             let all = first_of_each(std::mem::take(&mut self.best), self.distinct);
             self.best = all.take(&by_note(&all)[..top.min(all.len)]);
+            let mut threshold = self.site.threshold().lock();
+            threshold.held_rows = self.best.len;
             if top > 0 && self.best.len == top {
-                let (mut shared, worst) = (self.site.top_bound().lock(), self.best.note(top - 1));
-                if shared.is_empty() || *worst < **shared {
-                    Bounds::set(&mut shared, worst);
-                }
-            }
-            if let Some((var, is_descending)) = self.ranked_by
-                && let Some(ids) = self.best.get(var).filter(|ids| ids.len() == top)
-            {
-                // The slices of one task share the threshold, and the strictest of theirs holds for all.
-                let mut threshold = self.site.top_threshold().lock();
-                let both = threshold.iter().copied().chain(ids.last().and_then(|id| ordinal(*id)));
-                *threshold = if is_descending { both.max() } else { both.min() };
+                let first = self
+                    .ranked_by
+                    .and_then(|(var, descending)| Some((self.best.get(var)?[top - 1], descending)));
+                threshold.tighten(self.best.note(top - 1), first);
             }
         }
         // If long keys make these too large to keep, they go on to the final sort, which can spill.

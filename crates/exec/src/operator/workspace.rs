@@ -8,6 +8,7 @@ use hexad_model::{Id, Result};
 use hexad_runtime::Env;
 use parking_lot::Mutex;
 
+use super::top::Threshold;
 use crate::budget::{Forecast, Grant, Growth, Share};
 use crate::rows::Buffer;
 
@@ -22,8 +23,7 @@ pub(crate) struct Workspace {
     pub is_truncated: AtomicBool,
     pub spilled_bytes: AtomicU64,
     /// Shared by the slices of a task. Most tasks never need it.
-    top_threshold: std::sync::OnceLock<Arc<Mutex<Option<i128>>>>,
-    top_bound: std::sync::OnceLock<Arc<Mutex<Vec<u8>>>>,
+    threshold: std::sync::OnceLock<Arc<Mutex<Threshold>>>,
     /// One more than the rows that are still to be paid for, or 0 if nothing has been spent.
     spent: AtomicUsize,
     working: Mutex<Working>,
@@ -52,31 +52,16 @@ impl Workspace {
         let mut grant = share.grant();
         grant.reserve_required(row_bytes * batch_rows, "a task")?;
         let working = Working { grant, row_bytes, batch_rows, handled_rows: 0, growth: None, is_even: true };
-        let (is_truncated, spilled_bytes, top_threshold, top_bound, spent) = Default::default();
-        Ok(Self {
-            share,
-            is_truncated,
-            spilled_bytes,
-            top_threshold,
-            top_bound,
-            spent,
-            working: working.into(),
-        })
+        let (is_truncated, spilled_bytes, threshold, spent) = Default::default();
+        Ok(Self { share, is_truncated, spilled_bytes, threshold, spent, working: working.into() })
     }
 
     pub fn make_slice_of(&mut self, task: &Self) {
-        self.top_threshold = task.top_threshold().clone().into();
-        self.top_bound = task.top_bound().clone().into();
+        self.threshold = task.threshold().clone().into();
     }
 
-    /// Once the task's top-k has enough rows: the start of the least key beyond which no row is among them. Empty before.
-    pub(super) fn top_bound(&self) -> &Arc<Mutex<Vec<u8>>> {
-        self.top_bound.get_or_init(Arc::default)
-    }
-
-    /// Once the task's top-k has enough rows: the [`hexad_sparql::ordinal`] of the first key of the last of them.
-    pub(super) fn top_threshold(&self) -> &Arc<Mutex<Option<i128>>> {
-        self.top_threshold.get_or_init(Arc::default)
+    pub(super) fn threshold(&self) -> &Arc<Mutex<Threshold>> {
+        self.threshold.get_or_init(Arc::default)
     }
 
     pub(super) fn env(&self) -> &Env {

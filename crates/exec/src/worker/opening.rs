@@ -75,6 +75,18 @@ fn is_unit(source: &Source) -> bool {
     matches!(source, Source::Rows(batch) if *batch == Batch::blank(1))
 }
 
+/// The rows of a top-k over a long scan, if an ordered list gives them, and the operators that are left.
+pub(super) async fn walk<'a>(
+    context: &'a Context,
+    source: &Source,
+    ops: &'a [Op],
+) -> Result<Option<(Feed<'a>, Cow<'a, [Op]>)>> {
+    if !ops.iter().any(|op| matches!(op, Op::SortKeys { top: Some(_), .. })) || !is_unit(source) {
+        return Ok(None);
+    }
+    Ok(Box::pin(operator::walk(context, ops)).await?.map(|(rows, rest)| (rows, rest.into())))
+}
+
 /// `sorted` is what [`with_sorted_distinct`] made of the pipeline. Only a real scan gives its rows in that order.
 pub(super) fn open<'a>(
     context: &'a Context,

@@ -89,7 +89,10 @@ async fn run_counted(worker: Arc<Worker>, job: Arc<Job>, task: RunTask, role: Ro
     }
 
     let sorted = opening::with_sorted_distinct(&task.source, &pipeline.ops);
-    let (rows, ops) = opening::open(&context, &layout.hubs, task.source, &pipeline, &sorted)?;
+    let (rows, ops) = match opening::walk(&context, &task.source, &pipeline.ops).await? {
+        Some(walked) => walked,
+        None => opening::open(&context, &layout.hubs, task.source, &pipeline, &sorted)?,
+    };
     let mut rows = Driver::new(&context, &ops, rows, CACHED_BATCH_ROWS)?;
     let (mut exchange, mut count) = (Exchange::new(&context, &output, &layout.hubs, Report::default()), 0);
     while let Some(batch) = rows.next().await? {

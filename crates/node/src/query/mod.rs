@@ -396,6 +396,10 @@ impl Node {
         self.queries.engine.tasks_running()
     }
 
+    pub fn top_walks(&self) -> [u64; 2] {
+        self.queries.engine.top_walks()
+    }
+
     pub fn spilled_bytes(&self) -> u64 {
         self.queries.engine.spilled_bytes()
     }

@@ -12,6 +12,7 @@
 
 mod classes;
 mod lists;
+mod ordered;
 mod shelf;
 
 use std::any::Any;
@@ -24,6 +25,7 @@ use hexad_runtime::Reservation;
 
 pub use self::classes::{Class, Unsettled};
 pub(crate) use self::lists::{Lists, lists_for};
+pub use self::ordered::{Collation, MemberKey, Ordered, OrderedList, OrderedRange};
 pub(crate) use self::shelf::{Room, Shelf};
 use crate::Snapshot;
 use crate::gauge::Share;
