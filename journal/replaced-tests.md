@@ -581,3 +581,8 @@ With [some seeds](runs/fresh-seeds.md) it heard first, and rightly refused. The 
 
 When the [two rules](missing-sources.md#tests) came, these tests began to accept a request for `allow-loss` from any update that removes a triple, and so could not find a needless refusal.
 They now demand a refusal exactly when a model of the rules does, except in four narrow cases that they count.
+
+## Tests that counted restarts
+
+Four tests demanded that a frozen node restart a query, which [stand-ins](hedged-calls.md) now prevent. The two of streams in `hedging.rs`, and that of a crowded hedge in `turns.rs`, keep their assertions, with queries whose temporary terms pin them to the frozen node.
+`the_entry_node_learns_which_member_is_frozen` still demands that exactly that member is suspected. It looks one timeout after the query, which now ends sooner than that, and allows no restart as well as one.

@@ -2,7 +2,7 @@
 //!
 //! Every message names its attempt, and nothing is shared between attempts, so a late batch of an abandoned
 //! one cannot reach its successor. Within an attempt a batch is named by its task and sequence number, and a
-//! task starts only when it holds exactly the batches that were reported as sent to it.
+//! task starts only when it holds the batches that were reported as sent to it. It reads no others.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::budget::Growth;
 use crate::cells::{Cells, ShardSet};
+use crate::dispatch::Request;
 use crate::physical::{self, Dataset, ENTRY, Pipeline, RelationId, Route, ShardIndex};
 use crate::rows::Batch;
 
@@ -107,7 +108,7 @@ impl Copied for Call {
 }
 
 /// A message that one node may send to many, itself among them.
-pub(crate) trait Scattered: Message {
+pub(crate) trait Scattered: Request {
     /// Whether the sender had better handle its own in place, since waking another thread would cost more than it saves.
     fn is_brief(&self) -> bool {
         false
@@ -141,7 +142,7 @@ impl Scattered for Estimate {
 }
 
 /// Some tasks of one node, from the entry node or from a head.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Call {
     pub header: Arc<Header>,
     pub priority: Priority,
@@ -152,7 +153,7 @@ pub(crate) struct Call {
 }
 
 /// A [`Call`] whose patterns have a `placeholder` for one `term`, which a shard of the called node owns.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct CallWithTerm {
     pub call: Call,
     pub placeholder: Id,
@@ -174,7 +175,7 @@ impl Copied for CallWithTerm {
 }
 
 /// One cell's part of a stage.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct RunCell {
     pub header: Arc<Header>,
     pub priority: Priority,
@@ -189,7 +190,7 @@ pub(crate) struct RunCell {
 }
 
 /// The rows of a relation that have come only as far as their cell.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Delivery {
     pub relation: RelationId,
     pub route: Route,
@@ -210,7 +211,7 @@ pub(crate) struct RunTask {
 }
 
 /// One shard's part of one branch of a stage.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Task {
     pub shard: ShardIndex,
     /// Unique within the attempt.
@@ -318,7 +319,7 @@ impl Source {
     }
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Input {
     pub relation: RelationId,
     pub due: Vec<Due>,
@@ -426,7 +427,7 @@ pub(crate) struct Transfer {
     pub bytes: u64,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Push {
     pub attempt: AttemptId,
     pub relation: RelationId,
@@ -447,7 +448,7 @@ pub(crate) struct Target {
 }
 
 /// Answered with `None` if the terms take more than `max_bytes`.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct TermsOf {
     pub target: Target,
     /// One column.
@@ -456,7 +457,7 @@ pub(crate) struct TermsOf {
 }
 
 /// Finds ids for terms, and makes up temporary ones for those that the dictionary lacks.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Intern {
     pub target: Target,
     pub terms: TermList,
@@ -477,7 +478,7 @@ pub(crate) struct Interned {
 
 /// Asks for the ids of the terms that a replica has stored by the time that it has applied `commit`. It is part of no
 /// attempt, and so can be sent before a query has its snapshot. The reply names a commit as [`Interned`] does.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct FindTerms {
     pub shard: ShardId,
     pub commit: Commit,
@@ -495,7 +496,7 @@ pub(crate) struct Estimate {
 }
 
 /// Asks what a search of one shard would give and cost.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct EstimateSearch {
     pub target: Target,
     pub words: Vec<Word>,
@@ -509,7 +510,7 @@ impl Message for EstimateSearch {
 }
 
 /// Calls for a head to make within its cell.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Bundle<M> {
     pub attempt: AttemptId,
     pub calls: Vec<(NodeId, M)>,

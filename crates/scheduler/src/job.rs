@@ -75,6 +75,17 @@ pub struct Priority {
     waited_ms: u32,
 }
 
+impl Priority {
+    /// Whether its query belongs on the background threads.
+    pub fn is_long(self) -> bool {
+        self.is_long
+    }
+
+    pub(crate) fn class(self) -> Class {
+        self.class
+    }
+}
+
 /// One query's work on one node: its coordinator, or one call that a coordinator has made.
 #[derive(Debug)]
 pub struct Job {

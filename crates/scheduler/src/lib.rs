@@ -13,6 +13,7 @@
 //! tolerance   how long a wait is borne: more for a passing backlog, less in an overload
 //! admission   refuses a query that would wait too long in those queues
 //! hedge       asks another replica as well when one is late
+//! patience    when a query's call is late, and how many of those may be made twice
 //! tuning      every constant of the above
 //! ```
 //!
@@ -31,6 +32,7 @@ mod hogs;
 mod in_flight;
 mod job;
 mod pacer;
+mod patience;
 mod peers;
 mod queue;
 mod scheduler;
@@ -41,5 +43,6 @@ mod waits;
 pub use admission::{Admission, Estimate};
 pub use hedge::RetryBudget;
 pub use job::{Class, ClientKey, Expense, Job, Priority};
+pub use patience::{CallKind, Doubt, Timing};
 pub use peers::{Condition, Health, Peers};
 pub use scheduler::Scheduler;

@@ -23,13 +23,14 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::patience::{CallKind, Doubt, Patience, Record, Timing};
 use crate::queue::CrowdDelays;
 use crate::tuning::{
     LATENESS_HALF_LIFE, LOST_AFTER_DIALLING, LOST_AFTER_LATE_PINGS, LOST_AFTER_MAX, QUEUE_DELAY_MAX,
     ROUNDS_PER_TIMEOUT, SAMPLES_AVERAGED, SLOW_PING_HALF_LIFE, STEERING_MARGIN, TIMEOUT_MAX, TIMEOUT_MIN,
     TIMEOUTS_PER_LAG, TOLERATED_LOSS_PARTS, UNAVAILABLE_AFTER, WATCH_GAP_PER_NODE,
 };
-use crate::{Class, Scheduler};
+use crate::{Class, Priority, Scheduler};
 
 #[derive(Serialize, Deserialize)]
 struct Ping;
@@ -85,6 +86,7 @@ pub struct Condition {
     /// It is silent, is not ready, or has lately failed a call.
     pub is_down: bool,
     /// How much later than on an idle neighbour a call would start there: the round trip, the queueing delay and the lag.
+    /// A node that has lately been outrun counts as far away.
     pub latency: Duration,
     /// The part of its reported queueing delay that cannot have passed yet.
     pub backlog: Duration,
@@ -110,6 +112,7 @@ struct State {
     /// The longest that some peer has lately taken over each of two pings in a row, and when. A peer that wakes
     /// from a freeze is late only once, so this tells of machines that are short of cores.
     lateness: Option<(Duration, Instant)>,
+    patience: Patience,
 }
 
 #[derive(Default)]
@@ -134,6 +137,7 @@ struct Peer {
     unconfirmed_since: Option<Instant>,
     /// Whether the last ping could not even be sent, and that was plain at once.
     refuses_connections: bool,
+    record: Record,
 }
 
 /// What is left of a `sample` that has halved with each `half_life` since it was taken.
@@ -197,9 +201,11 @@ impl Peer {
         let delay = delays.map(|(_, delay)| *delay).max().unwrap_or_default();
         let crowd_delay = self.crowd_delays.at(class.level);
         let age = self.ping_ended_at.filter(|_| !delay.is_zero()).map_or(Duration::ZERO, |at| at.elapsed());
+        // Enough for an attempt to prefer a replica in another zone.
+        let handicap = if self.record.is_shunned() { 2 * STEERING_MARGIN } else { Duration::ZERO };
         Condition {
             is_down: self.blamed_at.is_some() || self.fails_pings(timeout),
-            latency: self.round_trip.max(self.silence()) + delay.max(crowd_delay) + self.lag(),
+            latency: self.round_trip.max(self.silence()).max(handicap) + delay.max(crowd_delay) + self.lag(),
             backlog: delay.saturating_sub(age),
         }
     }
@@ -278,6 +284,81 @@ impl Peers {
     /// answers a ping.
     pub fn blame(&self, node: NodeId) {
         self.0.state.lock().peers.entry(node).or_default().blamed_at = Some(Instant::now());
+    }
+
+    /// Says when to doubt a call to `node`, and whether that [is shunned](Peers::is_shunned).
+    pub fn begin_call(&self, kind: CallKind, node: NodeId) -> (Timing, bool) {
+        let state = &mut *self.0.state.lock();
+        (state.patience.begin_call(kind), self.shuns(state, node))
+    }
+
+    /// `timely` is the node that answered, if the call was not late.
+    pub fn end_call(&self, kind: CallKind, timely: Option<NodeId>, took: Duration) {
+        let state = &mut *self.0.state.lock();
+        state.patience.end_call(kind, took);
+        timely.and_then(|node| state.peers.get_mut(&node)).into_iter().for_each(|it| it.record.note_timely());
+    }
+
+    /// Whether a call that can go elsewhere should, because `node` is down or has lately been outrun.
+    pub fn is_shunned(&self, node: NodeId) -> bool {
+        self.shuns(&mut self.0.state.lock(), node)
+    }
+
+    fn shuns(&self, state: &mut State, node: NodeId) -> bool {
+        let timeout = state.timeout();
+        state.peers.get_mut(&node).is_some_and(|peer| {
+            let trouble = self.trouble(node, peer, Class::default(), timeout);
+            trouble.is_some_and(|it| it.is_down || peer.record.is_shunned())
+        })
+    }
+
+    /// Whether work of this `priority` is known to queue on `node`, which may be this one.
+    pub fn is_busy(&self, node: NodeId, priority: Priority) -> bool {
+        let (class, scheduler) = (priority.class(), &self.0.scheduler);
+        if node == self.0.env.node {
+            return scheduler.delay(class).max(scheduler.crowd_delay(class)) > STEERING_MARGIN;
+        }
+        self.condition(node, class).latency > STEERING_MARGIN
+    }
+
+    /// Notes that a stand-in has answered a call long before `node`.
+    pub fn note_outrun(&self, node: NodeId) {
+        if node != self.0.env.node {
+            self.0.state.lock().peers.entry(node).or_default().record.note_outrun();
+        }
+    }
+
+    /// For how long `node` has shown no sign of working on a call that `began` then: it has left a ping unanswered, or
+    /// has said that its replicas lag. It is pinged again, unless it has answered within `gap`.
+    pub fn probe(&self, node: NodeId, began: Instant, gap: Duration) -> Duration {
+        if node == self.0.env.node {
+            return Duration::ZERO;
+        }
+        let mut state = self.0.state.lock();
+        let peer = state.peers.entry(node).or_default();
+        let said = peer.pong.as_ref().map_or(Duration::MAX, |pong| pong.health.lag);
+        let is_news = peer.ping_ended_at.is_some_and(|at| at >= began);
+        let silence = peer.silence().max(if is_news { said } else { Duration::ZERO });
+        self.ping_unless_recent(node, peer, gap / 2);
+        silence
+    }
+
+    /// Pays for making a call a second time, if the budget allows it.
+    pub fn pay_for_hedge(&self, doubt: Doubt, is_connected: bool) -> bool {
+        self.0.state.lock().patience.pay(doubt, is_connected)
+    }
+
+    pub fn refund_hedge(&self) {
+        self.0.state.lock().patience.earn(1.0);
+    }
+
+    pub fn count_repeated_call(&self) {
+        self.0.state.lock().patience.repeated_calls += 1;
+    }
+
+    /// How often this node has made a query's call once more, on another node.
+    pub fn repeated_calls(&self) -> u64 {
+        self.0.state.lock().patience.repeated_calls
     }
 
     /// Whether `node` should be avoided. See [`Condition::is_down`].

@@ -175,6 +175,35 @@ pub const TOLERATED_LOSS_PARTS: u32 = 4;
 /// load. The budget holds what a hundred queries earn.
 pub const HEDGES_PER_QUERY: f64 = 0.1;
 
+/// A call is late after this many times as long as nine in ten of its kind take, and no sooner than the second. Timers
+/// go by whole milliseconds, and a healthy node may have a morsel or two to finish.
+pub const PATIENCE_TIMES: u32 = 2;
+pub const PATIENCE_MIN: Duration = Duration::from_millis(4);
+
+/// The stand-in for a call that is merely late is given up after this many times the patience, and no sooner than the
+/// second. By then it is the work that is large, and doing the largest work twice would cost more than all other hedges.
+pub const GUESS_LIFE_TIMES: u32 = 2;
+pub const GUESS_LIFE_MIN: Duration = Duration::from_millis(15);
+
+/// The node of a call that may rightly be long is pinged after this long, unless round trips take a good part of it.
+pub const FIRST_LOOK_MAX: Duration = Duration::from_millis(25);
+
+/// The call is made elsewhere too once a ping has gone unanswered for two round trips, and at least this long.
+pub const SILENCE_MIN: Duration = Duration::from_millis(6);
+
+/// Each call earns this part of a hedge, and a node saves up this many. A hedge that wins clearly is free.
+pub const HEDGES_PER_CALL: f64 = 0.02;
+pub const SAVED_CALL_HEDGES_MAX: f64 = 64.0;
+
+/// A hedge that has to open a connection costs as much as this many. A cluster that is short of cores must not answer with handshakes.
+pub const HEDGES_PER_DIAL: f64 = 4.0;
+
+/// A node that is outrun gets no calls that can go elsewhere for this long, which outlasts most stalls. That doubles up to
+/// so many times if it happens again, and so many timely replies take back one doubling.
+pub const SHUN_TIME_MIN: Duration = Duration::from_millis(250);
+pub const SHUN_DOUBLINGS_MAX: u32 = 5;
+pub const TIMELY_CALLS_PER_OUTRUN: u32 = 4;
+
 /// The most attempts of one query that run side by side: one for each zone, and a second in the query's own.
 pub const ATTEMPTS_AT_ONCE_MAX: usize = 4;
 

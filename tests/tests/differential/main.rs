@@ -76,6 +76,18 @@ fn cells() -> Result<()> {
     Fuzzer::on(builder)?.run("cells", 5)
 }
 
+/// Scrambling makes a fifth of the calls twice, on other replicas and heads, and delays their replies at random. With batches
+/// of four rows, the task that loses has mostly sent some.
+#[test]
+fn stand_ins() -> Result<()> {
+    let builder = Cluster::builder().nodes(12).set("scramble_plans", "true");
+    let mut fuzzer = Fuzzer::on(builder.set("batch_rows_max", "4"))?;
+    fuzzer.run("stand-ins", 7)?;
+    let cluster = fuzzer.cluster.as_ref().context("no cluster")?;
+    ensure!(cluster.metric(1, "hexad_repeated_calls_total") > 0.0, "no call was repeated");
+    Ok(())
+}
+
 /// Each kind of term is on a few shards of its own, so no shard is a sample of the others.
 #[test]
 fn bands() -> Result<()> {

@@ -49,11 +49,8 @@ impl Anchor {
         if !physical::replace_constant(&mut work.pipelines, self.placeholder, self.placeholder) {
             return Ok(false);
         }
-        let home = context.header.node(context.router.home(self.placeholder));
-        if is_direct
-            && self.found.get().is_none()
-            && work.tasks.iter().all(|task| context.header.node(task.shard) == home)
-        {
+        let home = context.router.home(self.placeholder);
+        if is_direct && self.found.get().is_none() && work.tasks.iter().all(|task| task.shard == home) {
             return Ok(true);
         }
         physical::replace_constant(&mut work.pipelines, self.placeholder, self.id(context).await?);

@@ -12,7 +12,7 @@ use hexad_model::Result;
 
 use super::relayed::HELD_BYTES_MAX;
 use super::stages::{Tally, Work};
-use super::{Anchor, Dispatcher};
+use super::{Anchor, Dispatcher, can_share_call};
 use crate::physical::{self, ShardIndex};
 use crate::protocol::{Call, Output, Report};
 use crate::worker::{Context, hand_out};
@@ -47,7 +47,7 @@ pub(super) fn suits(context: &Context, work: &Work, passing_bytes: f64) -> bool 
 }
 
 impl Dispatcher<'_> {
-    /// With an `anchor`, all tasks are on the node of its shard.
+    /// With an `anchor`, all tasks are on its shard.
     pub(super) async fn run_direct(
         &mut self,
         work: Work,
@@ -83,7 +83,9 @@ impl Dispatcher<'_> {
         for task in tasks {
             context.count_shipped(task.shard, task.carried().map(|rows| rows.len).sum());
             match calls.last_mut() {
-                Some((first, call)) if header.node(*first) == header.node(task.shard) => {
+                Some((_, call))
+                    if can_share_call(header, &self.layout.placement, [&call.tasks[0], &task]) =>
+                {
                     call.tasks.push(task)
                 }
                 _ => {

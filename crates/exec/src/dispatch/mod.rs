@@ -2,7 +2,8 @@
 //!
 //! The planner is given a [`Dispatch`], a [`ShardLayout`] and the entry node's [`Resources`]. None of them gives away a node's
 //! id, the attempt's routes or the network, so which replica serves a request is decided on this side alone.
-//! [`Dispatcher`] is the implementation for a cluster: it uses the replicas in the attempt's header.
+//! [`Dispatcher`] is the implementation for a cluster: it uses the replicas in the attempt's header, and
+//! [others](race) for each call that those are slow to answer.
 
 mod anchor;
 pub(crate) mod census;
@@ -10,8 +11,10 @@ mod direct;
 mod dispatcher;
 mod ending;
 mod layout;
+mod race;
 mod relation;
 mod relayed;
+mod request;
 mod resources;
 #[cfg(test)]
 pub(crate) mod scripted;
@@ -34,7 +37,9 @@ use self::census::{Question, Tally};
 pub(crate) use self::dispatcher::Dispatcher;
 pub(crate) use self::ending::Ending;
 pub(crate) use self::layout::ShardLayout;
+pub(crate) use self::race::Callee;
 pub(crate) use self::relation::{Branch, Relation, Start};
+pub(crate) use self::request::{Bundled, Request, can_share_call, repeatable};
 pub(crate) use self::resources::Resources;
 pub(crate) use self::spent::Spent;
 use crate::physical::{RelationId, Route, ShardIndex};

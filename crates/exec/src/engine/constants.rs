@@ -15,7 +15,7 @@ use quick_cache::Weighter;
 use smallvec::SmallVec;
 
 use super::Engine;
-use crate::dispatch::Anchor;
+use crate::dispatch::{Anchor, Callee};
 use crate::protocol::FindTerms;
 use crate::worker::Context;
 
@@ -156,11 +156,11 @@ impl Engine {
                 priority,
                 terms: terms.iter().map(|term| term.as_ref()).collect(),
             };
-            let (ids, known_by) = match replica_of(shard)? {
-                node if node == self.worker.env.node => {
-                    self.worker.env.net.call_in_place(request).await.ok()?
-                }
-                node => self.worker.env.net.call(node, request).await.ok()?,
+            let callee =
+                Callee { node: replica_of(shard)?, shard: shard.id, commit, priority, attempt: None };
+            let (ids, known_by) = match callee.node == self.worker.env.node {
+                true => self.worker.env.net.call_in_place(request).await.ok()?,
+                false => self.worker.ask(callee, request).await.ok()?.1,
             };
             for (term, id) in terms.into_iter().zip(ids) {
                 id.inspect(|&id| cache.remember(term, id, known_by));

@@ -214,6 +214,41 @@ impl Op {
         }
     }
 
+    /// Whether a task that has it may also run on another replica, and either be the one to count.
+    pub fn is_repeatable(&self) -> bool {
+        match self {
+            Self::Graph(op) => {
+                matches!(op, GraphOp::Degree(_) | GraphOp::KeepChoice { .. } | GraphOp::Sample { .. })
+            }
+            Self::Call(_) | Self::StrictCall(_) => false,
+            Self::Nested { ops, .. } => ops.iter().all(Self::is_repeatable),
+            Self::Union(arms) => arms.iter().flatten().all(Self::is_repeatable),
+            Self::Match(_)
+            | Self::Join(_)
+            | Self::Filter(_)
+            | Self::Extend { .. }
+            | Self::Assign { .. }
+            | Self::KeepIf { .. }
+            | Self::Project { .. }
+            | Self::Reduce(_)
+            | Self::SortKeys { .. }
+            | Self::Rank(_)
+            | Self::Sort
+            | Self::Slice { .. }
+            | Self::SliceEach { .. }
+            | Self::Number(_)
+            | Self::Truncate(_)
+            | Self::Enough(_)
+            | Self::Least(_)
+            | Self::Instantiate { .. }
+            | Self::Test(_)
+            | Self::SkipRepeats
+            | Self::Sample(_)
+            | Self::SortKeysWithin { .. }
+            | Self::RankByText(_) => true,
+        }
+    }
+
     /// Whether it would give the same rows on any shard.
     pub fn runs_anywhere(&self) -> bool {
         match self {

@@ -1,6 +1,7 @@
 //! Batches that wait for their turn: in memory while there is room, and in a file from then on.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use hexad_model::{Error, Result};
@@ -23,6 +24,8 @@ pub(crate) struct Buffer {
     held_bytes: usize,
     grant: Grant,
     spill: Option<SpillFile>,
+    /// The rows that are not to be read, by their places among all that came. The last are first.
+    disowned: Vec<Range<usize>>,
     pub rows: usize,
     /// The size that all its batches would have in memory.
     pub bytes: usize,
@@ -31,7 +34,16 @@ pub(crate) struct Buffer {
 impl Buffer {
     pub fn new(share: &Arc<Share>) -> Self {
         let (share, grant) = (share.clone(), share.grant());
-        Self { share, held: VecDeque::new(), held_bytes: 0, grant, spill: None, rows: 0, bytes: 0 }
+        Self {
+            share,
+            held: VecDeque::new(),
+            held_bytes: 0,
+            grant,
+            spill: None,
+            disowned: Vec::new(),
+            rows: 0,
+            bytes: 0,
+        }
     }
 
     pub fn push(&mut self, batch: Batch) -> Result<()> {
@@ -62,20 +74,33 @@ impl Buffer {
         Ok(())
     }
 
+    /// Takes back the batch of so many `bytes` that came as these `rows`. No other may be pushed afterwards.
+    pub fn disown(&mut self, rows: Range<usize>, bytes: usize) {
+        (self.rows, self.bytes) = (self.rows - rows.len(), self.bytes - bytes);
+        self.disowned.insert(self.disowned.partition_point(|other| other.start > rows.start), rows);
+    }
+
     pub fn spilled_bytes(&self) -> u64 {
         self.spill.as_ref().map_or(0, |spill| spill.len)
     }
 
     /// Reads it once through. The only holder of a buffer takes its batches; any other copies them.
     pub fn read(mut self: Arc<Self>) -> impl Iterator<Item = Result<Batch>> + Send {
-        let (mut next, mut offset) = (0, 0);
-        std::iter::from_fn(move || {
+        let (mut next, mut offset, mut disowned, mut rows) = (0, 0, self.disowned.clone(), 0);
+        let is_owned = move |batch: &Result<Batch>| {
+            let Ok(batch) = batch else { return true };
+            while disowned.pop_if(|range| range.end <= rows).is_some() {}
+            rows += batch.len;
+            disowned.last().is_none_or(|range| range.start >= rows)
+        };
+        let all = std::iter::from_fn(move || {
             let held = match Arc::get_mut(&mut self) {
                 Some(own) if next == 0 => own.take_held(),
                 _ => self.held.get(next).cloned().inspect(|_| next += 1),
             };
             held.map(Ok).or_else(|| self.spill.as_ref()?.read(&mut offset).transpose())
-        })
+        });
+        all.filter(is_owned)
     }
 
     fn take_held(&mut self) -> Option<Batch> {

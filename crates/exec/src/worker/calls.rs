@@ -12,6 +12,7 @@ use rustc_hash::FxHashSet;
 use tokio::sync::Semaphore;
 
 use super::{Context, Worker};
+use crate::dispatch::{Bundled, Callee};
 use crate::physical::{ENTRY, ShardIndex};
 use crate::protocol::{Bundle, Copied, Scattered};
 
@@ -99,7 +100,7 @@ impl Context {
     }
 
     /// Gives the replies in no particular order.
-    pub async fn call_each<M: Scattered>(
+    pub async fn call_each<M: Scattered + Bundled>(
         &self,
         mut calls: Vec<(ShardIndex, M)>,
     ) -> Result<Vec<(ShardIndex, M::Reply)>>
@@ -117,7 +118,7 @@ impl Context {
         Ok(replies)
     }
 
-    async fn call_at_once<M: Scattered>(
+    async fn call_at_once<M: Scattered + Bundled>(
         &self,
         calls: Vec<(ShardIndex, M)>,
     ) -> Result<Vec<(ShardIndex, M::Reply)>>
@@ -142,7 +143,7 @@ impl Context {
         Ok(replies)
     }
 
-    async fn call_through<M: Message>(
+    async fn call_through<M: Bundled>(
         &self,
         head: ShardIndex,
         mut calls: Vec<(ShardIndex, M)>,
@@ -172,13 +173,16 @@ impl Context {
 }
 
 /// Calls and replies are held only in passing, and are a small part of what the caller has room for.
-pub(super) async fn pass_on<M: Scattered>(worker: Arc<Worker>, bundle: Bundle<M>) -> Result<Vec<M::Reply>> {
+pub(super) async fn pass_on<M: Scattered + Bundled>(
+    worker: Arc<Worker>,
+    bundle: Bundle<M>,
+) -> Result<Vec<M::Reply>> {
     let (Bundle { attempt, calls }, worker) = (bundle, &worker);
     let pass = |(node, call): (_, M)| async move {
-        if node == worker.env.node && call.is_brief() {
-            worker.env.net.call_in_place(call).await
-        } else {
-            worker.call(attempt, node, call).await
+        match call.target().map(|target| Callee::new(node, target)) {
+            Some(callee) if worker.may_repeat(&callee, &call) => Ok(worker.ask(callee, call).await?.1),
+            _ if node == worker.env.node && call.is_brief() => worker.env.net.call_in_place(call).await,
+            _ => worker.call(Some(attempt), node, call).await,
         }
     };
     try_join_all(calls.into_iter().map(pass)).await

@@ -29,7 +29,7 @@ const SHIPPED_ROW_COST: u64 = 4;
 const SOUGHT_IDS_MAX: usize = 4 << 10;
 
 /// Answered with `None` if the shard has no set to give.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct CopyClass {
     target: Target,
     prefix: [Id; 2],
@@ -52,7 +52,7 @@ pub(crate) struct ClassCopy {
 }
 
 /// Answered with those of `ids` that are members. Both are one sorted column.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct SeekMembers {
     target: Target,
     prefix: [Id; 2],
@@ -71,6 +71,8 @@ impl Message for SeekMembers {
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
     type Reply = Batch;
 }
+
+crate::dispatch::repeatable!(CopyClass, SeekMembers);
 
 impl CopyClass {
     fn class(&self) -> Class {
@@ -147,10 +149,10 @@ impl Context {
             let (class, classes) = (call.class(), &self.worker.class_copies);
             let known = classes.latest(class);
             let call = CopyClass { known: known.as_ref().map(|set| set.digest()), ..call };
-            let Some(ClassCopy { set: sent, changes }) = self.call(shard, call).await? else {
+            let (from, Some(ClassCopy { set: sent, changes })) = self.ask(shard, call).await? else {
                 return Ok(None);
             };
-            sent.iter().filter(|_| !self.is_here(shard)).for_each(|set| classes.keep(class, set));
+            sent.iter().filter(|_| from != self.worker.env.node).for_each(|set| classes.keep(class, set));
             let Some(mut set) = sent.or(known) else { return Ok(None) };
             let ids = changes.column(0);
             let changes = ids.iter().enumerate().map(|(row, id)| (*id, changes.weight(row) == 1));

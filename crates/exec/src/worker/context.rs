@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 
 use super::brought::BroughtText;
 use super::{AttemptState, Worker};
+use crate::dispatch::{Callee, Request};
 use crate::operator::{Copies, Federation, GraphState, Scope, Site, Terms, Verdicts, Workspace};
 use crate::physical::{RelationId, ShardIndex, Test};
 use crate::protocol::{Header, Input, Target, Transfer, Usage};
@@ -260,26 +261,48 @@ impl Context {
         self.header.target(shard, self.job.priority())
     }
 
-    /// Calls this attempt's replica of `shard`.
-    pub async fn call<M: Message>(&self, shard: ShardIndex, message: M) -> Result<M::Reply> {
-        let (me, node) = (self.worker.env.node, self.header.node(shard));
-        if node != me {
-            self.measure(node, &message);
+    /// Calls this attempt's replica of `shard`, or [another](crate::dispatch::Request) if that is late or fails.
+    pub async fn call<M: Request>(&self, shard: ShardIndex, message: M) -> Result<M::Reply> {
+        Ok(self.ask(shard, message).await?.1)
+    }
+
+    /// As [`Context::call`], with the node that has answered.
+    pub async fn ask<M: Request>(&self, shard: ShardIndex, message: M) -> Result<(NodeId, M::Reply)> {
+        let (me, callee) = (self.worker.env.node, self.callee(shard, &message));
+        if callee.node != me {
+            self.measure(callee.node, &message);
         }
-        let reply = self.worker.call(self.header.id, node, message).await?;
+        let (node, reply) = self.worker.ask(callee, message).await?;
         if node != me {
             self.measure(me, &reply);
         }
-        Ok(reply)
+        Ok((node, reply))
     }
 
     /// As [`Context::call`], for a caller that has nothing else to wait for.
-    pub async fn call_alone<M: Message>(&self, shard: ShardIndex, message: M) -> Result<M::Reply> {
+    pub async fn call_alone<M: Request>(&self, shard: ShardIndex, message: M) -> Result<M::Reply> {
         // A caller that is deep in its stack leaves the work to a task, which starts at the top of one.
-        if self.is_here(shard) && stack::used_bytes() < stack::KEPT_BYTES / 2 {
+        if self.is_here(shard)
+            && stack::used_bytes() < stack::KEPT_BYTES / 2
+            && !self.worker.may_repeat(&self.callee(shard, &message), &message)
+        {
             return self.worker.env.net.call_in_place(message).await;
         }
         self.call(shard, message).await
+    }
+
+    fn callee(&self, shard: ShardIndex, message: &impl Request) -> Callee {
+        // A stand-in reads its own replica, and does not go back to the one that it stands in for.
+        let stands_in =
+            shard == self.shard && !self.is_here(shard) && !message.is_passed_on() && message.can_repeat();
+        let Header { id, commit, ref routes, .. } = *self.header;
+        Callee {
+            node: if stands_in { self.worker.env.node } else { self.header.node(shard) },
+            shard: routes.get(usize::from(shard)).map_or(ShardId::ALL, |(shard, _)| *shard),
+            commit,
+            priority: self.job.priority(),
+            attempt: Some(id),
+        }
     }
 
     /// Sends a message one way. If the queues are full it waits, so that rows slow their sender and are not lost.
@@ -296,6 +319,7 @@ impl Context {
         }
     }
 
+    /// Notes the `epoch` in a reply from the attempt's replica of `shard`.
     pub fn note_epoch(&self, shard: ShardIndex, epoch: Option<u64>) {
         let Some(epoch) = epoch else { return };
         let (entry, epochs) = ((self.header.node(shard), epoch), &mut self.usage.lock().epochs);

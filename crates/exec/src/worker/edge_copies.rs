@@ -38,7 +38,7 @@ pub(crate) struct EdgeCopy {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct OfferEdges(pub EdgeSet, pub Arc<EdgeCopy>);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct FetchEdges(pub EdgeSet);
 
 impl Message for OfferEdges {
@@ -52,6 +52,8 @@ impl Message for FetchEdges {
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
     type Reply = Option<Arc<EdgeCopy>>;
 }
+
+crate::dispatch::repeatable!(FetchEdges);
 
 pub(super) fn serve(env: &Env) {
     // The last to be offered is last.

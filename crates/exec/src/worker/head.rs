@@ -15,6 +15,7 @@ use super::exchange::{Exchange, KEPT_BYTES_MAX};
 use super::task::{self, Role};
 use super::{Addressed, Context, Tidy, Worker};
 use crate::budget::SMALL_BYTES;
+use crate::dispatch::can_share_call;
 use crate::operator::Site;
 use crate::physical::{self, Pipeline, RelationId, Route, ShardIndex};
 use crate::protocol::{Call, Copied, Delivery, Output, Report, RunCell, RunTask, Task};
@@ -52,7 +53,7 @@ async fn run_members(worker: Arc<Worker>, job: Arc<Job>, cell: RunCell) -> Resul
         delivered_bytes += deliver(&context, &layout.hubs, delivery, &mut tasks).await?;
         grant.reserve_required(delivered_bytes, "handing rows to the shards nearby")?;
     }
-    let calls = calls_to_members(&context, priority, &pipelines, &output, tasks);
+    let calls = calls_to_members(&context, &layout.placement, priority, &pipelines, &output, tasks);
     let (report, returned) = run_calls(&context, calls, &layout.placement).await?;
     drop(grant);
 
@@ -68,6 +69,7 @@ async fn run_members(worker: Arc<Worker>, job: Arc<Job>, cell: RunCell) -> Resul
 /// One call for every few tasks of a node.
 fn calls_to_members(
     context: &Context,
+    placement: &Placement,
     priority: Priority,
     pipelines: &[Arc<Pipeline>],
     output: &Output,
@@ -82,8 +84,8 @@ fn calls_to_members(
     let mut calls = Vec::<(ShardIndex, Call)>::with_capacity(tasks.len());
     for task in tasks {
         let pipeline = &pipelines[task.branch];
-        let takes_it = |(first, call): &(ShardIndex, Call)| {
-            header.node(*first) == header.node(task.shard)
+        let takes_it = |(_, call): &(ShardIndex, Call)| {
+            can_share_call(header, placement, [&call.tasks[0], &task])
                 && call.tasks.len() < CALL_TASKS_MAX
                 && call.copy_bytes() + physical::size_bytes(&pipeline.ops) <= SMALL_BYTES
         };
@@ -164,12 +166,14 @@ async fn run_calls(
     while let Some(finished) = running.next().await {
         let (shard, mut report) = finished?;
         running.extend(waiting.next());
-        // The last to answer is the one that holds the stage up.
-        if running.is_empty() && !context.is_here(shard) {
-            let node = context.header.node(shard);
-            if context.worker.peers.condition(node, context.job.class()).latency > STEERING_MARGIN {
-                total.usage.slow_nodes.push(node);
-            }
+        // The last to answer is the one that holds the stage up, unless a stand-in has answered for it.
+        let (node, peers) = (context.header.node(shard), &context.worker.peers);
+        if !context.is_here(shard)
+            && (peers.is_shunned(node)
+                || (running.is_empty()
+                    && peers.condition(node, context.job.class()).latency > STEERING_MARGIN))
+        {
+            total.usage.slow_nodes.push(node);
         }
         if let Some(rows) = report.returned.take() {
             context.count_shipped(shard, rows.len);

@@ -1,6 +1,7 @@
 //! What one node holds for one attempt: the batches sent to its shards, and what must outlive a task.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -12,7 +13,7 @@ use hexad_runtime::DiskMutex;
 use hexad_scheduler::tuning::UNAVAILABLE_AFTER;
 use hexad_store::Snapshot;
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Notify, OnceCell, Semaphore};
 use tokio::time::{Instant, timeout};
 
@@ -26,7 +27,7 @@ use crate::rows::Buffer;
 
 /// What an inbox takes besides its rows, and what each batch adds to that.
 const INBOX_BYTES: usize = 1 << 10;
-const RECEIPT_BYTES: usize = 16;
+const RECEIPT_BYTES: usize = 48;
 /// How many batches from other nodes an attempt takes in at once. On a stalled disk, each of them holds a thread.
 const RECEIVING_MAX: usize = 4;
 
@@ -51,8 +52,10 @@ pub(crate) struct AttemptState {
 }
 
 struct Inbox {
-    /// The task and sequence number of each batch.
-    received: BTreeSet<(u32, u32)>,
+    /// By the task and sequence number of each batch: its rows in the buffer, and its size.
+    received: BTreeMap<(u32, u32), (Range<usize>, usize)>,
+    /// Whether reading has begun. All that was reported had come by then, so a later batch is of a task that has lost its race.
+    is_sealed: bool,
     buffer: Arc<Buffer>,
     /// The least [`Push::growth`] so far, which is that of the sender that is furthest on.
     growth: Growth,
@@ -67,6 +70,21 @@ impl Inbox {
         due.iter().find(|due| {
             self.received.range((due.task, 0)..(due.task, due.batches)).count() < due.batches as usize
         })
+    }
+
+    /// Leaves only the batches of the tasks that are `due`. Any other task was run twice, and its report did not count.
+    fn seal(&mut self, due: &[Due]) -> Result<()> {
+        let due_batches = due.iter().map(|due| due.batches as usize).sum::<usize>();
+        if !std::mem::replace(&mut self.is_sealed, true) && self.received.len() > due_batches {
+            let counted: FxHashSet<u32> = due.iter().map(|due| due.task).collect();
+            let buffer = Arc::get_mut(&mut self.buffer).expect("nothing has read it");
+            let strays = self.received.extract_if(.., |(task, _), _| !counted.contains(task));
+            strays.for_each(|(_, (rows, bytes))| buffer.disown(rows, bytes));
+        }
+        if self.received.len() != due_batches {
+            return Err(Error::Internal("a shard holds other batches than were sent to it".into()));
+        }
+        Ok(())
     }
 }
 
@@ -113,7 +131,8 @@ impl AttemptState {
 
     fn inbox(&self, relation: RelationId, shard: ShardIndex) -> Arc<DiskMutex<Inbox>> {
         let new = || Inbox {
-            received: BTreeSet::new(),
+            received: BTreeMap::new(),
+            is_sealed: false,
             buffer: Arc::new(Buffer::new(&self.share)),
             growth: Growth { times: u32::MAX, is_even: true },
             forecast: self.share.forecast(),
@@ -142,29 +161,30 @@ impl AttemptState {
     pub fn accept(&self, push: Push) -> Result<()> {
         let inbox = self.inbox(push.relation, push.to);
         let inbox = &mut *inbox.lock();
-        if inbox.failure.is_none() && inbox.received.insert((push.task, push.sequence)) {
+        let name = (push.task, push.sequence);
+        if inbox.failure.is_none() && !inbox.is_sealed && !inbox.received.contains_key(&name) {
+            let rows = inbox.buffer.rows..inbox.buffer.rows + push.batch.len;
+            inbox.received.insert(name, (rows, push.batch.size_bytes()));
             inbox.growth.times = inbox.growth.times.min(push.growth.times.max(1));
             inbox.growth.is_even &= push.growth.is_even;
             let held_rows = (inbox.buffer.rows + push.batch.len) as u64;
             self.share.count_rows(0, held_rows.saturating_mul(inbox.growth.times.into()));
-            inbox.failure = match Arc::get_mut(&mut inbox.buffer) {
-                Some(buffer) => inbox
-                    .grant
-                    .reserve_required(
-                        INBOX_BYTES + inbox.received.len() * RECEIPT_BYTES,
-                        "keeping rows between stages",
-                    )
-                    .and_then(|()| buffer.push(push.batch))
-                    .and_then(|()| inbox.forecast.revise(buffer.spilled_bytes(), inbox.growth))
-                    .err(),
-                None => Some(Error::Internal("a batch that nobody reported came after reading began".into())),
-            };
+            let buffer = Arc::get_mut(&mut inbox.buffer).expect("nothing has read it");
+            inbox.failure = inbox
+                .grant
+                .reserve_required(
+                    INBOX_BYTES + inbox.received.len() * RECEIPT_BYTES,
+                    "keeping rows between stages",
+                )
+                .and_then(|()| buffer.push(push.batch))
+                .and_then(|()| inbox.forecast.revise(buffer.spilled_bytes(), inbox.growth))
+                .err();
         }
         self.arrival.notify_waiters();
         inbox.failure.clone().map_or(Ok(()), Err)
     }
 
-    /// Waits until exactly the batches that are due have come.
+    /// Waits until the batches that are due have come, and gives exactly those.
     pub async fn collect(
         &self,
         worker: &Worker,
@@ -208,10 +228,51 @@ impl AttemptState {
         if input.last_use {
             self.inboxes.lock().remove(&(input.relation, shard));
         }
-        let inbox = inbox.lock();
-        if inbox.received.len() != input.due.iter().map(|due| due.batches as usize).sum::<usize>() {
-            return Err(Error::Internal("a shard holds more batches than were sent to it".into()));
-        }
+        let mut inbox = inbox.lock();
+        inbox.seal(&input.due)?;
         Ok(inbox.buffer.clone())
+    }
+}
+
+#[test]
+fn an_inbox_gives_only_the_batches_of_the_tasks_that_were_reported() {
+    use hexad_model::Id;
+
+    use crate::budget::{Budget, Limits};
+    use crate::protocol::AttemptId;
+    use crate::rows::Batch;
+
+    // With little room, the later batches are on disk.
+    for operator_bytes in [1 << 20, 256] {
+        hexad_runtime::sim::run(0, async |world| {
+            let limits = Limits {
+                operator_bytes,
+                batch_rows: 1,
+                scramble_plans: false,
+                spill_bytes: 1 << 20,
+                long_tasks: 1,
+            };
+            let state = AttemptState::new(1, Budget::new(&world.start(1), limits).unwrap().share());
+            let push = |(task, sequence): (u32, u32)| {
+                let ids = vec![Id(u64::from(10 * task + sequence)); 2 + task as usize];
+                let (attempt, batch) = (
+                    AttemptId { entry: 1, nonce: 0, overlay: None },
+                    Batch::blank(ids.len()).bind([(0, ids)]),
+                );
+                state
+                    .accept(Push { attempt, relation: 9, to: 0, task, sequence, growth: Growth::NONE, batch })
+                    .unwrap();
+            };
+            [(2, 0), (1, 0), (4, 0), (2, 1), (3, 0), (1, 1), (4, 1)].into_iter().for_each(push);
+            let due = [Due { task: 1, from: 0, batches: 2 }, Due { task: 3, from: 1, batches: 1 }];
+            for late in [(2, 2), (5, 0)] {
+                let inbox = state.inbox(9, 0);
+                inbox.lock().seal(&due).unwrap();
+                let buffer = inbox.lock().buffer.clone();
+                push(late);
+                assert_eq!((buffer.rows, buffer.spilled_bytes() > 0), (11, operator_bytes == 256));
+                assert_eq!(Vec::from_iter(buffer.read().map(|it| it.unwrap().column(0)[0].0)), [10, 30, 11]);
+            }
+        });
     }
 }

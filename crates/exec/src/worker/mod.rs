@@ -66,6 +66,10 @@ pub trait Host: Send + Sync + 'static {
     fn dictionary(&self, shard: ShardId, at: Commit) -> BoxFuture<'_, Result<Snapshot>> {
         self.snapshot(shard, at)
     }
+    /// Whether [`Host::snapshot`] would not have to wait.
+    fn has_applied(&self, _shard: ShardId, _commit: Commit) -> bool {
+        true
+    }
     /// A layout at least as new as `version`.
     fn layout(&self, version: Commit) -> BoxFuture<'_, Result<Arc<Layout>>>;
     /// The newest commit that this node has heard of.

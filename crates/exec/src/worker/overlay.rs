@@ -137,7 +137,8 @@ pub(super) async fn lay_over(context: &Context, snapshot: Snapshot, slice: Overl
         let needed_bytes = index_bytes + if node == overlay.entry { 0 } else { bytes };
         let mut reservation = (worker.env.memory.try_reserve(Pool::Query, needed_bytes))
             .ok_or_else(|| state.share.refusal(needed_bytes, "the changes of the earlier operations"))?;
-        let changes = worker.call(header.id, overlay.entry, FetchSlice { overlay, slice, node }).await?;
+        let changes =
+            worker.call(Some(header.id), overlay.entry, FetchSlice { overlay, slice, node }).await?;
         // The snapshot has a reservation of its own for the index.
         reservation.shrink(index_bytes);
         state.share.add_request_bytes(index_bytes);

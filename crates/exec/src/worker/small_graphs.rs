@@ -25,7 +25,7 @@ const SUBJECT_BYTES: usize = 64;
 const SMALL_GRAPH_SUBJECTS_MAX: usize = 2_000;
 
 /// Asks whether a named graph has few subjects on the shard.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct IsSmallGraph {
     pub target: Target,
     pub graph: Id,
@@ -37,6 +37,8 @@ impl Message for IsSmallGraph {
     const CANCELLABLE: bool = true;
     type Reply = bool;
 }
+
+crate::dispatch::repeatable!(IsSmallGraph);
 
 pub(super) async fn is_small(
     worker: Arc<Worker>,

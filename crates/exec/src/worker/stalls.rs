@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use hexad_model::{Error, NodeId, Result};
-use hexad_runtime::{Message, ThreadPool};
+use hexad_runtime::{Message, Task, ThreadPool};
 use hexad_scheduler::tuning::{ROUNDS_PER_TIMEOUT, TIMEOUTS_PER_LAG};
 use tokio::time::{Instant, sleep};
 
@@ -17,17 +17,18 @@ use crate::protocol::{AttemptId, ReportStall, Stall};
 pub(crate) type OnStall = Box<dyn Fn(Stall) + Send + Sync>;
 
 impl Worker {
-    /// Calls `node`, and reports a stall whenever it leaves pings unanswered meanwhile.
-    pub(super) async fn call<M: Message>(
+    /// Calls `node` and no other, and reports a stall of the `attempt` whenever it leaves pings unanswered meanwhile.
+    pub(crate) async fn call<M: Message>(
         self: &Arc<Self>,
-        attempt: AttemptId,
+        attempt: Option<AttemptId>,
         node: NodeId,
         message: M,
     ) -> Result<M::Reply> {
-        if node == self.env.node {
-            return self.env.net.call(node, message).await;
+        let call = self.env.net.call(node, message);
+        match attempt.filter(|_| node != self.env.node) {
+            Some(attempt) => self.watching(attempt, node, call).await,
+            None => call.await,
         }
-        self.watching(attempt, node, self.env.net.call(node, message)).await
     }
 
     /// Waits for `step`, which depends on `node`'s connection.
@@ -42,16 +43,16 @@ impl Worker {
             // to queue for a core at every look, and be charged for it.
             sleep(self.peers.timeout() / ROUNDS_PER_TIMEOUT).await;
             self.peers.check(node);
-            self.env
-                .tasks
-                .in_pool(ThreadPool::Control)
-                .spawn(self.clone().report_silences(attempt, node))
-                .await
+            self.watch_silences(attempt, node).await
         };
         while_watching(step, watch).await
     }
 
-    /// Ends only if the entry node cannot be told.
+    /// Reports a stall whenever `node` is silent. The task ends only if the entry node cannot be told.
+    pub(crate) fn watch_silences(self: &Arc<Self>, attempt: AttemptId, node: NodeId) -> Task<Error> {
+        self.env.tasks.in_pool(ThreadPool::Control).spawn(self.clone().report_silences(attempt, node))
+    }
+
     async fn report_silences(self: Arc<Self>, attempt: AttemptId, node: NodeId) -> Error {
         loop {
             let waited = self.peers.falls_silent(node).await;

@@ -102,7 +102,9 @@ async fn run_counted(worker: Arc<Worker>, job: Arc<Job>, task: RunTask, role: Ro
     let report =
         if is_called { exchange.finish_called().await? } else { exchange.finish_task(is_head).await? };
     let report = Report { rows: count, senders: u32::from(count > 0), ..report };
-    context.note_epoch(shard, context.state.is_lasting().then_some(context.state.epoch));
+    // A stand-in has used nothing that lasts.
+    let is_lasting = context.state.is_lasting() && context.is_here(shard);
+    context.note_epoch(shard, is_lasting.then_some(context.state.epoch));
     Ok(Report { usage: context.take_usage(), ..report })
 }
 

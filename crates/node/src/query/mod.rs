@@ -99,6 +99,10 @@ impl Host for NodeHost {
         Box::pin(self.replicas.dictionary(shard, at))
     }
 
+    fn has_applied(&self, shard: ShardId, commit: Commit) -> bool {
+        self.replicas.applied(shard) >= Some(commit)
+    }
+
     fn layout(&self, version: Commit) -> BoxFuture<'_, Result<Arc<Layout>>> {
         Box::pin(self.log.layout_at_least(version))
     }

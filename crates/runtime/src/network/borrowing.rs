@@ -80,7 +80,8 @@ impl Network {
         }
     }
 
-    fn is_open(&self, to: NodeId, traffic_class: TrafficClass) -> bool {
+    /// Whether a message would go out without a dial.
+    pub fn is_open(&self, to: NodeId, traffic_class: TrafficClass) -> bool {
         self.existing(to, traffic_class).is_some_and(|connection| connection.is_open())
     }
 

@@ -53,7 +53,7 @@ pub(crate) struct Tally {
 
 type Tallies = Vec<(Question, DatedTally<Duration>)>;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct FetchTallies {
     wanted: Vec<Question>,
     layout_version: Commit,
@@ -69,6 +69,8 @@ impl Message for FetchTallies {
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
     type Reply = Tallies;
 }
+
+super::repeatable!(FetchTallies);
 
 impl Message for OfferTallies {
     const NAME: &'static str = "query.OfferTallies";
