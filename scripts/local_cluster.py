@@ -9,7 +9,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 from typing import Any
 
@@ -31,6 +31,7 @@ def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--before-load", help="a shell command to run on the empty cluster, whose URL is $ENDPOINT")
     parser.add_argument("--tls", action=argparse.BooleanOptionalAction, help="between nodes, and for clients")
     parser.add_argument("--results", type=Path, help="a folder that keeps the reports")
+    parser.add_argument("--keep", type=Path, help="a folder for the cluster, which the next run starts without loading it")
 
 
 def mix_options(args: argparse.Namespace) -> dict[str, list[str]]:
@@ -71,7 +72,7 @@ class Cluster:
 def loaded_cluster(args: argparse.Namespace) -> Iterator[Cluster]:
     # Unwinds, so that the nodes are stopped.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    with tempfile.TemporaryDirectory() as folder:
+    with nullcontext(str(args.keep.resolve())) if args.keep else tempfile.TemporaryDirectory() as folder:
         cluster = Cluster(args, Path(folder))
         cluster.results.mkdir(parents=True, exist_ok=True)
         try:
@@ -81,6 +82,9 @@ def loaded_cluster(args: argparse.Namespace) -> Iterator[Cluster]:
                 os.environ["HEXAD_CA"] = f"{folder}/certificates/ca.pem"
             cluster.command("up", *flags)
             cluster.urls = [node["http"] for node in cluster.nodes()]
+            if (cluster.folder / "loaded").exists():
+                yield cluster
+                return
             if args.before_load:
                 subprocess.run(args.before_load, shell=True, check=True, env={**os.environ, "ENDPOINT": cluster.urls[0]})
             generate = on_cores(args.client_cores, args.client, "generate", "--triples", args.triples)
@@ -93,6 +97,7 @@ def loaded_cluster(args: argparse.Namespace) -> Iterator[Cluster]:
                 load = [*cluster.hexad, "load", "-q", f"--endpoint={cluster.urls[0]}", f"--temp-dir={folder}"]
                 subprocess.run(load, stdin=graph.stdout, check=True)
             time.sleep(args.settle)
+            (cluster.folder / "loaded").touch()
             yield cluster
         finally:
             cluster.command("down", check=False)
