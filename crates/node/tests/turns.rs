@@ -111,7 +111,7 @@ fn a_hedge_that_is_crowded_takes_turns_while_its_rival_waits_for_a_frozen_node()
         let client = Client::default();
         // Some of these constants are the frozen node's to number, so no other can stand in for it.
         let absent = Vec::from_iter((0..20).map(|it| format!("<x:absent{it}>"))).join(", ");
-        let pattern = format!("?s <x:p> ?o FILTER(?o NOT IN ({absent}))");
+        let pattern = format!("{{ ?s <x:p> ?o }} UNION {{ ?s <x:p> {absent} }}");
         let text = format!("SELECT ?o {{ {pattern} }} ORDER BY {} OFFSET 5", long_text(200));
         assert_eq!(client.ask(&entry, &text).await.unwrap(), Vec::from_iter((5..SUBJECTS).map(object)));
         assert_eq!(client.attempts.load(Relaxed), 3);
