@@ -11,11 +11,14 @@
 
 use std::collections::BTreeMap;
 
-use hexad_model::NodeId;
+use hexad_model::{Member, NodeId, Placement};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::physical::ShardIndex;
+
+/// A cell has up to this many times √n shards. Messages between cells grow with the square of their number.
+pub(crate) const CELL_SIZE_FACTOR: f64 = 2.0;
 
 #[derive(Debug, Clone, Default, PartialEq)]
 pub(crate) struct Cells {
@@ -83,6 +86,33 @@ impl Cells {
             (head.unwrap_or(shuffle_relay), work)
         };
         by_cell.into_iter().map(with_head).collect()
+    }
+}
+
+/// The cells of an attempt that meets no trouble, for whoever keeps connections open for it.
+pub struct CellNodes {
+    /// Each in the order of its columns.
+    pub cells: Vec<Vec<NodeId>>,
+    /// Those that `entry` prefers.
+    pub heads: Vec<NodeId>,
+}
+
+impl CellNodes {
+    /// `replicas` has one for each shard.
+    pub fn of(placement: &Placement, replicas: &[NodeId], entry: NodeId) -> Self {
+        let size_max = (CELL_SIZE_FACTOR * (replicas.len() as f64).sqrt()).max(2.0) as usize;
+        let machines = replicas.iter().map(|&node| placement.member(node).map(Member::host));
+        let (cells, node) = (Cells::new(machines, size_max, entry, |_| ()), |it| replicas[usize::from(it)]);
+        let (heads, members): (Vec<_>, Vec<_>) =
+            cells.gather(entry, 0..replicas.len() as ShardIndex, |&shard| shard).into_iter().unzip();
+        let in_order = |mut shards: Vec<ShardIndex>| {
+            shards.sort_by_key(|shard| shard % cells.columns);
+            shards.into_iter().map(node).collect()
+        };
+        Self {
+            cells: members.into_iter().map(in_order).collect(),
+            heads: heads.into_iter().map(node).collect(),
+        }
     }
 }
 

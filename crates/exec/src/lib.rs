@@ -40,6 +40,7 @@ mod rows;
 mod worker;
 
 pub use budget::Limits;
+pub use cells::CellNodes;
 pub use engine::{AnswerSink, Attempt, Engine, Explain, Outcome};
 pub use operator::{Federation, TagCase};
 pub use planner::StagesSoFar;

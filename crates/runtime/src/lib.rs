@@ -30,8 +30,8 @@ pub use env::{Env, EnvConfig};
 pub use format::ActiveFormat;
 pub use memory::{Memory, Pool, Reservation, Unpooled};
 pub use network::{
-    Admission, Backing, Forks, MESSAGE_BYTES_MAX, Message, Meter, Metered, Names, Network, PeerTls, RpcError,
-    TLS_SEND_BYTES_MAX, Traffic, TrafficClass, is_loopback,
+    Admission, Backing, Forks, Grid, MESSAGE_BYTES_MAX, Message, Meter, Metered, Names, Network, PeerTls,
+    RpcError, TLS_SEND_BYTES_MAX, Traffic, TrafficClass, is_loopback,
 };
 pub use prefetch::{CACHE_LINE_BYTES, prefetch};
 pub use random::Random;

@@ -251,7 +251,15 @@ impl Peers {
 
     /// Pings `node` for as long as this is polled, and completes once it has been silent for a whole timeout, or
     /// says that its replicas lag. It gives the length of the silence or the lag, which may have begun before the call.
+    /// The same goes for any carrier through which a reply from `node` is awaited.
     pub async fn falls_silent(&self, node: NodeId) -> Duration {
+        let on_the_way = self.0.env.net.carriers_awaited(node).into_iter().chain([node]);
+        let mut silences: FuturesUnordered<_> =
+            on_the_way.map(|node| self.itself_falls_silent(node)).collect();
+        silences.next().await.expect("there is at least one")
+    }
+
+    async fn itself_falls_silent(&self, node: NodeId) -> Duration {
         // Silence is counted in rounds, not read off a clock, so that a node that was itself frozen blames nobody.
         let mut silent_rounds = 0;
         while silent_rounds < ROUNDS_PER_TIMEOUT {
@@ -330,7 +338,13 @@ impl Peers {
 
     /// For how long `node` has shown no sign of working on a call that `began` then: it has left a ping unanswered, or
     /// has said that its replicas lag. It is pinged again, unless it has answered within `gap`.
+    /// The same goes for any carrier through which a reply from `node` is awaited.
     pub fn probe(&self, node: NodeId, began: Instant, gap: Duration) -> Duration {
+        let on_the_way = self.0.env.net.carriers_awaited(node).into_iter().chain([node]);
+        on_the_way.map(|node| self.probe_itself(node, began, gap)).max().unwrap_or_default()
+    }
+
+    fn probe_itself(&self, node: NodeId, began: Instant, gap: Duration) -> Duration {
         if node == self.0.env.node {
             return Duration::ZERO;
         }

@@ -19,7 +19,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, select_all};
 use hexad_model::{Commit, Error, NodeId, Result, ShardId};
-use hexad_runtime::{Task, TrafficClass};
+use hexad_runtime::Task;
 use hexad_scheduler::tuning::{GUESS_LIFE_MIN, GUESS_LIFE_TIMES, TIMEOUT_MIN, TOLERATED_LOSS_PARTS};
 use hexad_scheduler::{CallKind, Doubt, Priority, Timing};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -208,7 +208,7 @@ impl<M: Request> Race<M> {
     }
 
     fn is_connected(&self, node: NodeId) -> bool {
-        node == self.worker.env.node || self.worker.env.net.is_open(node, TrafficClass::Query)
+        node == self.worker.env.node || self.worker.env.net.reaches_at_once(node)
     }
 
     /// Whether work may be moved to `node` on a guess.

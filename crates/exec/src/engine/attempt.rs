@@ -7,7 +7,7 @@ use hexad_plan::Program;
 use hexad_scheduler::Job;
 use rustc_hash::FxHashSet;
 
-use crate::cells::Cells;
+use crate::cells::{CELL_SIZE_FACTOR, Cells};
 use crate::physical::Dataset;
 use crate::planner::StagesSoFar;
 use crate::protocol::{Header, Stall};
@@ -15,8 +15,6 @@ use crate::worker::{SharedOverlay, Worker};
 
 /// Up to this many nodes all talk to each other. Passing rows on would cost them more than it saves.
 const UNGROUPED_NODES_MAX: f64 = 12.0;
-/// A cell has up to this many times √n shards. Messages between cells grow with the square of their number.
-const CELL_SIZE_FACTOR: f64 = 2.0;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Explain {

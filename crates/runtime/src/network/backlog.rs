@@ -68,6 +68,10 @@ impl Backlog {
         self.limit_bytes / 4 * 3
     }
 
+    pub fn is_crowded(&self) -> bool {
+        self.bytes() > self.crowded_bytes()
+    }
+
     pub async fn has_room_for(&self, frame_bytes: usize) {
         let bytes_max = self.limit_bytes.saturating_sub(frame_bytes).max(self.crowded_bytes());
         while self.bytes() > bytes_max {

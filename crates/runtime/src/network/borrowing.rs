@@ -73,15 +73,14 @@ impl Network {
     }
 
     /// Dials, unless the last connection that was opened this way has yet to open.
-    fn open_at_leisure(&self, to: NodeId, traffic_class: TrafficClass) {
+    pub(super) fn open_at_leisure(&self, to: NodeId, traffic_class: TrafficClass) {
         let mut last = self.0.opening_at_leisure.lock();
         if last.upgrade().is_none_or(|connection| connection.opened.initialized()) {
             *last = Arc::downgrade(&self.connection(to, traffic_class));
         }
     }
 
-    /// Whether a message would go out without a dial.
-    pub fn is_open(&self, to: NodeId, traffic_class: TrafficClass) -> bool {
+    pub(super) fn is_open(&self, to: NodeId, traffic_class: TrafficClass) -> bool {
         self.existing(to, traffic_class).is_some_and(|connection| connection.is_open())
     }
 

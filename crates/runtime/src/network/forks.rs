@@ -114,7 +114,7 @@ impl Forks {
         self.reason_to_stop.wait().await.clone()
     }
 
-    fn backing(&self) -> Backing {
+    pub(super) fn backing(&self) -> Backing {
         let (backing, lapses_at) = *self.backing.lock();
         if Instant::now() < lapses_at { backing } else { Backing::Nothing }
     }

@@ -57,6 +57,10 @@ impl Frame {
         &self.bytes[HEADER_BYTES..]
     }
 
+    pub fn into_payload(self) -> bytes::Bytes {
+        bytes::Bytes::from(self.bytes).slice(HEADER_BYTES..)
+    }
+
     pub fn size_bytes(&self) -> usize {
         self.bytes.len()
     }

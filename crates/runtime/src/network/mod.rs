@@ -32,6 +32,7 @@ mod sockets;
 mod strangers;
 mod tcp;
 mod ticker;
+mod transit;
 mod turns;
 
 use std::io;
@@ -61,6 +62,7 @@ pub use self::names::{Names, is_loopback};
 use self::outbound::Outbound;
 pub use self::tcp::PeerTls;
 use self::ticker::Tickers;
+pub use self::transit::Grid;
 use crate::{ActiveFormat, Memory, Tasks, ThreadPool, Wait, Waiting};
 
 const FEW_NODES_MAX: usize = 48;
@@ -232,6 +234,7 @@ struct Shared {
     outbound: RwLock<FxHashMap<(NodeId, TrafficClass), Arc<Outbound>>>,
     opening_at_leisure: Mutex<Weak<Outbound>>,
     opening_times: opening::OpeningTimes,
+    transit: transit::Transit,
     spare_handshakes: opening::SpareHandshakes,
     sent: Counter,
     received: Counter,
@@ -277,6 +280,7 @@ impl Network {
             outbound: RwLock::default(),
             opening_at_leisure: Mutex::default(),
             opening_times: Default::default(),
+            transit: Default::default(),
             spare_handshakes: Default::default(),
             sent: Counter::default(),
             received: Counter::default(),
@@ -328,6 +332,9 @@ impl Network {
             TrafficClass::Query => Waiting::begin(Wait::Unanswered, Some((to, M::NAME))),
             _ => Waiting::NOTHING,
         };
+        if let Some(carrier) = self.carrier_for::<M>(traffic_class, to) {
+            return Box::pin(self.call_through(carrier, to, message, waiting)).await;
+        }
         let traffic_class = self.lane_for_call::<M>(to, traffic_class).await?;
         let mut connection = self.connection_with_room(to, traffic_class).await;
         let mut request = self.encode(&message)?;
@@ -360,6 +367,9 @@ impl Network {
         }
         match self.encode(&message) {
             Ok(request) if !self.0.leaving.takes(request.len()) => {}
+            Ok(request) if let Some(carrier) = self.carrier_for::<M>(M::TRAFFIC_CLASS, to) => {
+                self.send_through::<M>(carrier, to, request);
+            }
             Ok(request) => {
                 self.0.sent.count(request.len());
                 self.connection(to, self.lane_for_send::<M>(to)).send(frame::seal(
@@ -379,6 +389,12 @@ impl Network {
             self.0.handlers.send_locally(to, message);
             return Ok(());
         }
+        if let Some(carrier) = self.carrier_for::<M>(M::TRAFFIC_CLASS, to) {
+            carrier.outbox.has_room().await;
+            self.0.leaving.has_room_for(0).await;
+            self.send_through::<M>(carrier, to, self.encode(&message)?);
+            return Ok(());
+        }
         self.connect(to, M::TRAFFIC_CLASS).await?;
         self.connection_with_room(to, M::TRAFFIC_CLASS).await;
         let request = self.encode(&message)?;
@@ -388,17 +404,12 @@ impl Network {
         Ok(())
     }
 
-    /// Opens a connection ahead of need, and keeps it for as long as this is called every 20 s. Returns false if it had
-    /// to dial.
-    pub fn keep_open(&self, to: NodeId, traffic_class: TrafficClass) -> bool {
+    /// Opens a connection ahead of need, and keeps it for as long as this is called every 20 s. It is pinged if it has been
+    /// quiet for `rest`, which may be up to 90 s. Returns false if it had to dial.
+    pub fn keep_open(&self, to: NodeId, traffic_class: TrafficClass, rest: Duration) -> bool {
         let existed = self.0.outbound.read().contains_key(&(to, traffic_class));
-        self.connection(to, traffic_class).keep_alive();
+        self.connection(to, traffic_class).keep_alive(rest);
         existed
-    }
-
-    /// As [`Network::keep_open`], but it never dials.
-    pub fn keep_if_open(&self, to: NodeId, traffic_class: TrafficClass) -> bool {
-        self.existing(to, traffic_class).inspect(Outbound::keep_alive).is_some()
     }
 
     /// Dials if need be, and waits until the connection is open.
@@ -601,6 +612,7 @@ impl Network {
     /// Drops every handler, with all that it keeps alive. Callers get [`Error::Unreachable`] from now on.
     pub fn stop_handling(&self) {
         self.0.handlers.clear();
+        self.set_grid(None, |_| false);
     }
 
     fn encode<M: Message>(&self, message: &M) -> Result<Vec<u8>> {

@@ -33,8 +33,6 @@ pub(super) const SILENCE_MAX: Duration = TICK.saturating_mul(SILENT_TICKS_MAX);
 /// large cluster most are like that. The kernel is told to give up on them instead.
 const LONE_AFTER: Duration = Duration::from_secs(2);
 pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
-/// A connection that is to be kept is pinged after resting for this long.
-const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(90);
 /// One-way messages are dropped when this much is queued.
 const QUEUED_BYTES_MAX: usize = 8 << 20;
 
@@ -162,9 +160,14 @@ impl Outbound {
         self.note_use(&mut self.calls.lock());
     }
 
-    /// Keeps both ends from closing the connection as idle.
-    pub fn keep_alive(self: &Arc<Self>) {
-        if self.calls.lock().resting_since.is_some_and(|since| since.elapsed() >= KEEP_ALIVE_AFTER) {
+    /// Whether it is open, and has not rested for so long.
+    pub fn was_used_within(&self, time: Duration) -> bool {
+        self.is_open() && self.calls.lock().resting_since.is_none_or(|since| since.elapsed() < time)
+    }
+
+    /// Pings if it has been quiet for `rest`, which keeps both ends from closing the connection as idle.
+    pub fn keep_alive(self: &Arc<Self>, rest: Duration) {
+        if self.calls.lock().resting_since.is_some_and(|since| since.elapsed() >= rest) {
             self.push(signal(Kind::Ping, 0));
         }
     }
