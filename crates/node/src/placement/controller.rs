@@ -22,8 +22,9 @@ use crate::status::AskStatus;
 use crate::{Node, NodeState, NodeStatus};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
-/// The members are asked this far apart, so that a thousand answers do not hold up the log at one moment.
-const STATUS_GAP: Duration = Duration::from_micros(500);
+/// So many members are asked at once, this far apart. A thousand answers would hold up the log, and each alone would wake it.
+const STATUSES_AT_ONCE: u32 = 24;
+const STATUS_GAP: Duration = Duration::from_millis(12);
 /// The time between reviews while the loss of one zone would stop the log, which the next change of a vote mends.
 const URGENT_INTERVAL: Duration = Duration::from_millis(200);
 const APPEND_TIMEOUT: Duration = Duration::from_secs(10);
@@ -204,7 +205,7 @@ async fn ask_status(node: &Node, member: NodeId) -> Option<NodeStatus> {
 
 async fn ask_statuses(node: &Node, placement: &Placement) -> Vec<(NodeId, Option<NodeStatus>)> {
     let calls = (0..).zip(placement.members()).map(|(turn, member)| async move {
-        sleep(STATUS_GAP * turn).await;
+        sleep(STATUS_GAP * (turn / STATUSES_AT_ONCE)).await;
         (member.id, ask_status(node, member.id).await)
     });
     join_all(calls).await

@@ -30,6 +30,8 @@ const LAG_MAX: Duration = Duration::from_secs(24 * 3600);
 const CLEARS_SHARE: usize = 4;
 /// A node reports at least this often.
 const REPORT_GAP_MAX: Duration = Duration::from_secs(1);
+/// But in a large cluster that commits nothing, it repeats itself only this often. The leader misses it after five seconds.
+const IDLE_REPORT_GAP: Duration = Duration::from_secs(3);
 /// While writes may be waiting for its next report, it starts with this gap, and slows down if nothing comes of it.
 const REPORT_GAP_MIN: Duration = Duration::from_millis(30);
 /// A node counts as short of room for this long after a copy has found none, which covers the pause before the next try.
@@ -38,6 +40,8 @@ const NO_ROOM_MEMORY: Duration = Duration::from_secs(10);
 /// Runs for as long as the node does.
 pub(super) async fn keep_reporting(shared: Arc<Shared>) {
     let (mut gap, mut base_moved_at) = (REPORT_GAP_MIN, Instant::now());
+    // What the last report said and what it followed, if nothing more was awaited of it, and when it was sent.
+    let mut settled = None;
     loop {
         let (before, replicas) = (shared.log.standing(), shared.wanted_replicas());
         let mut stores: BTreeMap<_, _> =
@@ -47,13 +51,21 @@ pub(super) async fn keep_reporting(shared: Arc<Shared>) {
             stores.clear();
         }
         let is_short = shared.is_short_of_room() || base_moved_at.elapsed() > LAG_MAX;
-        let is_answered = shared.log.report_stores(stores.clone(), is_short).await;
+        let (log, now) = (&shared.log, Instant::now());
+        let news = (stores.clone(), is_short, log.known_commit(), log.status().term);
+        let is_repetition = log.layout().placement.is_large()
+            && !log.awaits_base()
+            && settled.as_ref().is_some_and(|(said, at)| *said == news && now < *at + IDLE_REPORT_GAP);
+        let is_answered = is_repetition || log.report_stores(stores.clone(), is_short).await;
         let standing = shared.log.standing();
         if standing.base > before.base || !shared.log.awaits_base() {
             base_moved_at = Instant::now();
         }
         replicas.iter().for_each(|replica| flush_if_awaited(replica, &standing));
         let is_settled = is_answered && standing.is_recorded && !is_awaited(&stores, &standing);
+        if !is_repetition {
+            settled = is_settled.then_some((news, now));
+        }
         gap = match (is_settled, standing == before) {
             (true, _) => REPORT_GAP_MAX,
             (false, true) => (gap + gap / 4).min(REPORT_GAP_MAX / 4),
