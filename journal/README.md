@@ -14,6 +14,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Chains, again](chains-less-work.md): seven ways to do less, none of which paid
 - [Adjacency lists](adjacency-lists.md) for hot predicates, and [queries on unmerged runs](unmerged-runs.md)
 - [Ordered lists](ordered-lists.md): a top-k walks the first entries of a range, and stops at its threshold
+- [Derived structures](derived-structures.md): lists, columns and bitmaps in a shard of the full size, and hops that count in place
 - [Hubs at full size](hubs-at-size.md): more objects are spread, a quota for each task of a top-k, and `DISTINCT` by a bitmap
 - [A shard that is larger than memory](larger-than-memory.md)
 - [Bulk loads](bulk-load.md): the client builds the files; [loads that wait for nothing](loads-without-turns.md); [hundreds of loaders](many-loaders.md), [merging amid them](merging-amid-loads.md), and [bounding them at a shard](bounding-loaders.md); and [replacing a graph with a write token](replacing-graphs.md)

@@ -87,12 +87,6 @@ impl MemberSet {
         self.words.capacity() * size_of::<u64>()
     }
 
-    /// No member has this id or a higher one.
-    pub(crate) fn end(&self) -> Id {
-        let counters = (64 * self.held_words().end).div_ceil(self.domain.width().max(1));
-        Id(self.domain.ids().start.0.saturating_add(counters.saturating_mul(BUCKETS as u64)))
-    }
-
     fn held_words(&self) -> Range<u64> {
         self.first_word..self.first_word + self.words.len() as u64 - 1
     }

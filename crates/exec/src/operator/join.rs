@@ -127,6 +127,10 @@ impl Operator for HashJoin<'_> {
         if self.batch.is_empty() {
             // A join can give two batches for one, so empty ones would multiply along a chain of joins.
             let Some(batch) = input.take().filter(|batch| !batch.is_empty()) else { return Ok(input.lack()) };
+            if let Some(index) = self.index.as_ref().filter(|index| index.is_look_up(join, &batch)) {
+                site.spend(batch.work_rows() / 2);
+                return index.look_up(batch).map(Step::Rows);
+            }
             (self.matched, self.batch) = (vec![false; batch.len], batch);
             self.pieces = (!self.fits).then(|| Box::new(read(site, self.build.clone())) as _);
         } else if let Some(piece) = self.pieces.as_mut().and_then(Iterator::next) {
@@ -234,6 +238,23 @@ impl Index {
         let rows = rows.take_without(&order, keys);
         let by_value = vec![OnceLock::new(); rows.columns.len()];
         Self { rows, keys: numbered, starts, by_value }
+    }
+
+    /// Whether each row of `batch` is joined with the one row that has its keys, or is dropped.
+    fn is_look_up(&self, join: &Join, batch: &Batch) -> bool {
+        join.kind == JoinKind::Inner
+            && self.starts.len() == self.rows.len + 1
+            && self.rows.columns.iter().all(|(var, _)| batch.get(*var).is_none())
+    }
+
+    fn look_up(&self, batch: Batch) -> Result<Batch> {
+        if let (Keys::Dense(key, bitmap), [], None) = (&self.keys, &self.rows.columns[..], &self.rows.weights)
+        {
+            let kept = bitmap.select(&batch.column(*key));
+            return Ok(if kept.len() == batch.len { batch } else { batch.take(&kept) });
+        }
+        let (ours, theirs): (Vec<_>, Vec<_>) = self.keys.find(&batch).into_iter().unzip();
+        self.pair(&batch, &ours, &theirs)
     }
 
     /// The positions of the rows, with those that have the same keys sorted by a column, unbound values first.

@@ -21,6 +21,8 @@ use crate::rows::{Batch, add, sorted_rows};
 
 /// So many quads that a scan only counts take about as long as one that it reads.
 const SUMMED_QUADS_PER_ROW: usize = 64;
+/// From so many keys on, it pays to count their values in place, if nothing else of their rows is read.
+const SUMMED_KEYS_MIN: f64 = 256.0;
 /// The rows of a key are copied this many at a time, which is one instruction.
 const STRIDE: usize = 4;
 
@@ -119,7 +121,7 @@ impl Operator for IndexJoin<'_> {
                 return Ok(step);
             }
             let Some(batch) = input.take() else { return Ok(input.lack()) };
-            self.sweep = Some(Sweep::new(site, pattern, batch)?);
+            self.sweep = Some(Sweep::new(site, pattern, batch, self.tester.is_some())?);
             return Ok(Step::Worked);
         };
         if !self.is_testing {
@@ -143,7 +145,14 @@ impl Operator for IndexJoin<'_> {
         }
         if let Some(tester) = &mut self.tester {
             let column = pattern.places.iter().position(|place| *place == Place::Free(tester.test.var));
-            let kept = tester.select(site, &matches.columns[column.expect("it can apply the test")]);
+            let ids = &matches.columns[column.expect("it can apply the test")];
+            if let Some(counts) = sweep.counts.as_mut().filter(|counts| counts.len() > 1)
+                && !self.is_testing
+                && tester.count(site, &matches.key, ids, counts)
+            {
+                return Ok(Step::Worked);
+            }
+            let kept = tester.select(site, ids);
             self.is_testing = kept.is_none();
             let Some(kept) = kept else { return Ok(Step::Blocked) };
             keep_entries(matches, pattern.prefix_len(), &kept);
@@ -162,7 +171,7 @@ impl Operator for IndexJoin<'_> {
 }
 
 impl Sweep {
-    fn new(site: &dyn Site, pattern: &Match, batch: Batch) -> Result<Self> {
+    fn new(site: &dyn Site, pattern: &Match, batch: Batch, is_tested: bool) -> Result<Self> {
         let only_counts = pattern.free().all(|(_, var)| pattern.dropped.contains(&var))
             && !matches!(pattern.graph, Some(Place::Bound(_)));
         let (keys, groups) = Groups::of(&batch, pattern);
@@ -182,6 +191,17 @@ impl Sweep {
         };
         if let Some(columns) = range.as_ref().and_then(|_| pattern.columns_before_sums()) {
             scans.iter_mut().for_each(|scan| scan.sum_after(columns));
+        }
+        let are_rows_alike = groups.is_none()
+            && batch.weights.is_none()
+            && batch.notes.is_none()
+            && batch.columns.iter().all(|(var, _)| pattern.dropped.contains(var));
+        if are_rows_alike
+            && (prefix_len, pattern.graph, pattern.merged) == (2, None, false)
+            && !(only_counts || is_tested || range.is_some())
+            && batch.len as f64 >= site.tuned(SUMMED_KEYS_MIN)
+        {
+            scans.iter_mut().for_each(Scan::sum_over_keys);
         }
         let (rows_max, pairs) = (site.batch_rows(batch.len), Pairs::NONE);
         Ok(Self { batch, groups, counts, range, scans, rows_max, was_full: false, previous: None, pairs })
@@ -226,7 +246,12 @@ impl Sweep {
     /// Counts the `matches` that have just been read and fit the pattern, or gets ready to pair them.
     fn accept(&mut self, pattern: &Match, matches: &mut Matches) {
         if let Some(counts) = &mut self.counts {
-            matches.key.iter().enumerate().for_each(|(row, &key)| counts[key as usize] += matches.times(row));
+            match &matches.times[..] {
+                [] => matches.key.iter().for_each(|&key| counts[key as usize] += 1),
+                times => {
+                    matches.key.iter().zip(times).for_each(|(&key, times)| counts[key as usize] += times)
+                }
+            }
             if !pattern.counted && matches!(counts[..], [count] if count > 0) {
                 self.scans.clear();
             }

@@ -27,6 +27,8 @@ const READ_ROWS: usize = 2_048;
 const SAMPLED_IDS: usize = 32;
 /// The id, and its place in a table and in a sieve.
 const UNSETTLED_BYTES: usize = 64;
+/// So many are put in a table in the time that a row is sought.
+const UNSETTLED_PER_ROW_MAX: u64 = 8;
 
 /// One pattern's set, once some batch has been worth having it for.
 #[derive(Default)]
@@ -116,8 +118,8 @@ impl Members {
         let class = |graph| Class { order: pattern.order, prefix, graph, domain };
         let rows = site.tuned(ids.len() as f64) as u64;
         let shared = match pattern.graphs {
-            Graphs::Only(Some(graph)) => Self::shared(site, class(Some(graph)), var, rows)?,
-            Graphs::All => Self::shared(site, class(None), var, rows)?,
+            Graphs::Only(Some(graph)) => Self::shared(site, class(Some(graph)), var, ids, rows)?,
+            Graphs::All => Self::shared(site, class(None), var, ids, rows)?,
             _ => None,
         };
         if shared.is_some() || rows < ROWS_MIN {
@@ -127,15 +129,15 @@ impl Members {
     }
 
     /// The store's set.
-    fn shared(site: &dyn Site, class: Class, var: Var, rows: u64) -> Result<Option<Self>> {
+    fn shared(site: &dyn Site, class: Class, var: Var, tested: &[Id], rows: u64) -> Result<Option<Self>> {
         let (snapshot, mut grant) = (site.snapshot(), site.grant());
         let Some(set) = snapshot.members(class, rows)? else { return Ok(None) };
-        let Some(Unsettled { ids, from }) = snapshot
-            .unsettled(class, &set, (rows * SEEK_WORK) as usize)
-            .filter(|it| grant.try_reserve_spillable(it.ids.len() * UNSETTLED_BYTES))
-        else {
+        let Unsettled { ids, from } = snapshot.unsettled(class, (rows * UNSETTLED_PER_ROW_MAX) as usize);
+        let is_mostly_unsettled =
+            from != Id::MAX && 2 * tested.iter().filter(|id| **id >= from).count() > tested.len();
+        if is_mostly_unsettled || !grant.try_reserve_spillable(ids.len() * UNSETTLED_BYTES) {
             return Ok(None);
-        };
+        }
         let unsettled = (!ids.is_empty()).then(|| {
             let mut table = Table::new(&[var]);
             table.insert(&Batch::blank(ids.len()).bind([(var, ids)]));

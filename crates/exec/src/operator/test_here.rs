@@ -92,6 +92,17 @@ impl<'a> Tester<'a> {
         ))
     }
 
+    /// Adds one to the count of each member's key, if it can tell all of `ids` at once.
+    pub fn count(&self, site: &dyn Site, keys: &[u32], ids: &[Id], counts: &mut [u64]) -> bool {
+        let Some(copies) = self.copies.as_ref().filter(|copies| copies.knows_all(ids)) else { return false };
+        site.spend(ids.len() / 4);
+        let probes = copies.sets.each_ref().map(|set| set.probe());
+        for (&key, &id) in keys.iter().zip(ids) {
+            counts[key as usize] += u64::from(probes[copies.shard_of(id)].contains(id));
+        }
+        true
+    }
+
     pub async fn fetch(&mut self, site: &dyn Site) -> Result<()> {
         let question = std::mem::take(&mut self.question);
         match self.copies {

@@ -122,6 +122,11 @@ impl RankedBitmap {
         self.ranks[word] + (self.bitmap.words[word] & ((1 << bit) - 1)).count_ones()
     }
 
+    /// The positions of the ids that it has.
+    pub fn select(&self, ids: &[Id]) -> Vec<u32> {
+        self.bitmap.select(ids)
+    }
+
     /// The position of each id that it has, with the id's number.
     pub fn find(&self, ids: &[Id]) -> Vec<(u32, u32)> {
         self.bitmap.select(ids).into_iter().map(|row| (row, self.number(ids[row as usize]))).collect()

@@ -25,6 +25,8 @@ const SAMPLE_ROWS: usize = 1_024;
 const MULTIPLIER: u64 = 0x9E37_79B9_7F4A_7C15;
 /// Small tables are kept sparser, since a collision then costs more than the memory that avoids it.
 const SPARSE_KEYS_MAX: usize = 16 << 10;
+/// With so many rows for each key, most keys are likely to be known.
+const COUNTED_ROWS_PER_KEY_MIN: usize = 4;
 /// At least. So at most one absent key in this many is looked for in the slots.
 const SIEVE_BITS_PER_KEY: usize = 16;
 
@@ -129,6 +131,28 @@ impl Table {
             }
         }
         numbers
+    }
+
+    /// If it has few keys of one column, adds one to the count of each row's key that it finds at the first try, and returns the
+    /// other rows. The counts are far from overflowing.
+    pub fn count_known(&self, batch: &Batch, counts: &mut [u64]) -> Option<Vec<u32>> {
+        let [var] = self.vars[..] else { return None };
+        if self.slots.is_empty()
+            || self.len > SPARSE_KEYS_MAX
+            || batch.len < COUNTED_ROWS_PER_KEY_MIN * self.len
+        {
+            return None;
+        }
+        let (mut unknown, counts) = (Vec::new(), &mut counts[..self.keys.len()]);
+        for (row, &id) in (0..).zip(batch.get(var)?) {
+            let number = self.slots[self.first_slot(mix(0, id))] as u32 as usize;
+            if self.keys.get(number) == Some(&id) {
+                counts[number] += 1;
+            } else {
+                unknown.push(row);
+            }
+        }
+        Some(unknown)
     }
 
     pub fn keys(&self, numbers: std::ops::Range<usize>) -> Batch {

@@ -104,7 +104,7 @@ fn copy_class(call: &CopyClass, snapshot: &Snapshot) -> Result<Option<ClassCopy>
     let Some(members) = snapshot.members(call.class(), u64::from(call.rows) * SHIPPED_ROW_COST)? else {
         return Ok(None);
     };
-    let set = members.shared();
+    let set = members.shared().clone();
     let (ids, weights): (Vec<_>, _) = changes.into_iter().map(|(id, adds)| (id, u64::from(adds))).unzip();
     let changes = Batch { len: ids.len(), columns: vec![(0, ids)], weights: Some(weights), notes: None };
     let fits = set.size_bytes() <= call.max_bytes;

@@ -302,6 +302,16 @@ impl IndexBlock {
         self.graphs.extend(&self.bytes, entries, &mut columns[3]);
     }
 
+    /// Appends the values of the nodes that lead to some `entries`, on the second or third `level` of the trie, counted from zero.
+    pub fn read_level(&self, level: usize, entries: Range<usize>, out: &mut Vec<Id>) {
+        if level == 2 {
+            self.thirds.extend(&self.bytes, entries, out);
+        } else if !entries.is_empty() {
+            let [_, seconds] = self.branches(&entries);
+            self.seconds.extend(&self.bytes, seconds, out);
+        }
+    }
+
     fn read_branches(&self, prefix_len: usize, entries: Range<usize>, columns: &mut [Vec<Id>; 4]) {
         if entries.is_empty() {
             return;

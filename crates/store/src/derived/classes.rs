@@ -17,8 +17,6 @@ use crate::{Domain, Matches, MemberSet, Snapshot};
 
 /// So much of a bitmap is cleared or copied in the time that an entry is read.
 const BYTES_PER_WORK: u64 = 32;
-/// So many of a memtable's ids are listed that come after all members.
-const LATER_IDS_MAX: usize = 64;
 const READ_ROWS: usize = 4096;
 
 /// The last columns of the triples under two constants, such as `?x a :Trial` or `?x :phase 3`.
@@ -191,19 +189,15 @@ impl Snapshot {
         }
     }
 
-    /// The ids about which the [`Self::members`] of `class` may be wrong. `None` if there are more than `count_max` to list.
-    pub fn unsettled(&self, class: Class, members: &MemberSet, count_max: usize) -> Option<Unsettled> {
-        let (mut unsettled, end) = (Unsettled { ids: Vec::new(), from: Id::MAX }, members.end());
+    /// The ids about which the [`Self::members`] of `class` may be wrong. It lists at most `count_max` of each memtable.
+    pub fn unsettled(&self, class: Class, count_max: usize) -> Unsettled {
+        let mut unsettled = Unsettled { ids: Vec::new(), from: Id::MAX };
         for (entries, _) in self.0.young_entries(class.order, class.prefix) {
-            let listed =
-                entries.len().min(entries.partition_point(|it| it.columns[2] < end.0) + LATER_IDS_MAX);
-            if unsettled.ids.len() + listed > count_max {
-                return None;
-            }
-            unsettled.ids.extend(entries[..listed].iter().map(|entry| Id(entry.columns[2])));
-            unsettled.from = unsettled.from.min(entries.get(listed).map_or(Id::MAX, |it| Id(it.columns[2])));
+            let mut ids = entries.iter().map(|entry| Id(entry.columns[2]));
+            unsettled.ids.extend(ids.by_ref().take(count_max));
+            unsettled.from = unsettled.from.min(ids.next().unwrap_or(Id::MAX));
         }
-        Some(unsettled)
+        unsettled
     }
 
     /// What turns the last columns of the triples of one `graph` under `prefix` from those of its runs into this

@@ -108,10 +108,31 @@ impl Lists {
         Some(self.strays[position].1.clone())
     }
 
-    /// Calls `found` with the position of each key that has entries, and those. Each read is asked for, for all keys, before any
-    /// is waited for. There are at most `N` keys.
+    /// The entries of a key that has this [number](Self::number).
+    #[inline(always)]
+    fn entries(&self, id: Id, number: Option<u32>) -> Range<u32> {
+        match number {
+            Some(number) if self.starts.is_empty() => number..number + 1,
+            Some(number) => self.starts[number as usize]..self.starts[number as usize + 1],
+            None if self.domain.contains(id) => 0..0,
+            None => self.stray(id).unwrap_or_default(),
+        }
+    }
+
+    /// Calls `found` with the position of each key that has entries, and those. There are from one to `N` keys. Unless they are
+    /// neighbours, each read is asked for, for all keys, before any is waited for.
     #[inline]
     pub fn join<const N: usize>(&self, keys: &[[Id; 3]], mut found: impl FnMut(usize, Range<u32>)) {
+        let [first, last] = [0, keys.len() - 1].map(|key| self.domain.position(keys[key][1]));
+        if last.wrapping_sub(first) < SPARSE_GAP_MIN * keys.len() as u64 {
+            for (position, key) in keys.iter().enumerate() {
+                let entries = self.entries(key[1], self.number(key[1]));
+                if !entries.is_empty() {
+                    found(position, entries);
+                }
+            }
+            return;
+        }
         let (values, width) = with_codes!(&self.values, |codes, _decode| (
             codes.as_ptr().cast::<u8>(),
             codes.first().map_or(0, size_of_val)
@@ -125,17 +146,34 @@ impl Lists {
             }
         }
         for (position, (number, key)) in numbers.iter().zip(keys).enumerate() {
-            let entries = match *number {
-                Some(number) if self.starts.is_empty() => number..number + 1,
-                Some(number) => self.starts[number as usize]..self.starts[number as usize + 1],
-                None if self.domain.contains(key[1]) => continue,
-                None => self.stray(key[1]).unwrap_or_default(),
-            };
+            let entries = self.entries(key[1], *number);
             if !entries.is_empty() {
-                let bytes = (entries.len() * width).min(2 * CACHE_LINE_BYTES);
-                prefetch(values.wrapping_add(entries.start as usize * width), bytes);
+                // Its first and last line, without a loop whose end could not be predicted.
+                let last = (entries.len() * width).min(CACHE_LINE_BYTES + 1) - 1;
+                let start = values.wrapping_add(entries.start as usize * width);
+                [start, start.wrapping_add(last)].into_iter().for_each(|byte| prefetch(byte, 1));
                 found(position, entries);
             }
+        }
+    }
+
+    /// The value of each code. Empty if the values are too many to have codes.
+    pub fn table(&self) -> &[Id] {
+        match &self.values {
+            Values::Bytes(_, table) | Values::Shorts(_, table) => table,
+            Values::Offsets(..) | Values::Whole(_) => &[],
+        }
+    }
+
+    /// Adds one to the count of each entry's code.
+    #[inline]
+    pub fn count(&self, entries: Range<usize>, counts: &mut [u64]) {
+        match &self.values {
+            Values::Bytes(codes, _) => codes[entries].iter().for_each(|code| counts[usize::from(*code)] += 1),
+            Values::Shorts(codes, _) => {
+                codes[entries].iter().for_each(|code| counts[usize::from(*code)] += 1)
+            }
+            Values::Offsets(..) | Values::Whole(_) => unreachable!("they have no codes"),
         }
     }
 
@@ -155,9 +193,12 @@ impl Lists {
     #[inline(always)]
     pub fn extend(&self, entries: Range<usize>, out: &mut Vec<Id>) {
         let end = out.len() + entries.len();
+        if entries.len() == 1 {
+            return out.push(Id(self.value(entries.start)));
+        }
         if let Values::Offsets(offsets, least) = &self.values
             && let Some(offsets) = offsets[entries.start..].first_chunk::<16>()
-            && (2..=offsets.len()).contains(&entries.len())
+            && entries.len() <= offsets.len()
         {
             // Copying more than a short list spares a loop whose end could not be predicted.
             out.extend(offsets.map(|offset| Id(least + u64::from(offset))));

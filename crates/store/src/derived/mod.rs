@@ -76,8 +76,8 @@ impl<T> Derived<T> {
     }
 
     /// The structure without its charge, for one who pays for it otherwise.
-    pub fn shared(&self) -> Arc<T> {
-        self.value.clone()
+    pub fn shared(&self) -> &Arc<T> {
+        &self.value
     }
 }
 

@@ -37,6 +37,8 @@ const CACHE_BYTES_PER_SLOT: usize = 256 << 10;
 const SLOT_BYTES: usize = 256;
 const SLOTS_MIN: usize = 64;
 const SLOTS_MAX: usize = 4096;
+/// Room is made in the cache for so much at a time.
+const CHARGED_BYTES_MAX: usize = 256 << 10;
 
 pub(crate) struct Shelf {
     slots: Mutex<HashTable<Slot>>,
@@ -140,7 +142,15 @@ impl Room<'_> {
         let (dropped, share) =
             (Vec::from_iter(displaced.map(|slot| slot.made.take())), cache.derived_gauge().add(bytes));
         drop((slots, dropped));
-        self.charges.push((cache.charge(bytes as usize), share));
+        // Readers wait while the cache evicts, and this may be a thread of low priority.
+        let mut charge = cache.charge(0);
+        for start in (0..bytes).step_by(CHARGED_BYTES_MAX) {
+            let step = cache.charge(CHARGED_BYTES_MAX.min((bytes - start) as usize));
+            let step_bytes = step.bytes();
+            drop(step);
+            charge.force_grow(step_bytes);
+        }
+        self.charges.push((charge, share));
         self.bytes += bytes;
         true
     }

@@ -6,6 +6,7 @@ use hexad_model::{Commit, Id, Result};
 
 use super::Request;
 use super::candidates::{Candidates, Probe};
+use super::histogram::Histogram;
 use super::matches::{Matches, TOMBSTONE};
 use super::search::{Hit, ListSearch, MemtableSearch, RunSearch, Visibility};
 use crate::clears::LastGraph;
@@ -166,14 +167,18 @@ impl Layer {
     ) -> Result<bool> {
         let (mut index, end_row) = (self.current, matches.len() + room);
         if let Search::Lists(ListSearch { lists, .. }) = &self.search {
+            let mut adjoining = 0..0;
             while let Some(hit) = self.hits.get(index)
                 && hit.key < end_key
                 && matches.len() + hit.entries().len() <= end_row
             {
                 repeat(&mut matches.key, hit.key, hit.entries().len());
-                lists.extend(hit.entries(), &mut matches.columns[2]);
+                if let Some(ended) = adjoin(&mut adjoining, hit.entries()) {
+                    lists.extend(ended, &mut matches.columns[2]);
+                }
                 index += 1;
             }
+            lists.extend(adjoining, &mut matches.columns[2]);
             matches.columns[3].resize(matches.key.len(), lists.graph);
         }
         while let (Search::Run(search), Some(first)) = (&self.search, self.hits.get(index)) {
@@ -199,6 +204,29 @@ impl Layer {
             return Ok(false);
         }
         self.move_to(request, index).map(|()| true)
+    }
+
+    /// Counts the values of some whole keys before `end_key`, which no other layer has, if it has codes for them. Returns how many
+    /// entries that was.
+    pub fn count_plain_keys(
+        &mut self,
+        request: &Request,
+        end_key: u32,
+        histogram: &mut Histogram,
+    ) -> Result<usize> {
+        let Search::Lists(ListSearch { lists, .. }) = &self.search else { return Ok(0) };
+        if lists.table().is_empty() {
+            return Ok(0);
+        }
+        let (mut index, mut adjoining, before) = (self.current, 0..0, histogram.entries);
+        while let Some(hit) = self.hits.get(index).filter(|hit| hit.key < end_key) {
+            if let Some(ended) = adjoin(&mut adjoining, hit.entries()) {
+                histogram.add(lists.shared(), ended);
+            }
+            index += 1;
+        }
+        histogram.add(lists.shared(), adjoining);
+        self.move_to(request, index).map(|()| histogram.entries - before)
     }
 
     /// The last quad that can be taken now, unless that is all of the current key and at most `room` entries.
@@ -298,6 +326,16 @@ impl Layer {
         self.last_graph = rows.last_graph;
         Ok(rows.has_tombstones)
     }
+}
+
+/// Adds `next` to `range` if it follows at once, as all do in a join of two large predicates. Otherwise gives the old range.
+#[inline(always)]
+fn adjoin(range: &mut Range<usize>, next: Range<usize>) -> Option<Range<usize>> {
+    if range.end != next.start {
+        return Some(std::mem::replace(range, next));
+    }
+    range.end = next.end;
+    None
 }
 
 /// Whether `entries` are all visible inserts of different quads.

@@ -12,6 +12,7 @@
 //! other layer overlaps then gives one row for each branch of its trie, and its entries are never decoded.
 
 mod candidates;
+mod histogram;
 mod interleave;
 mod layer;
 mod matches;
@@ -25,6 +26,7 @@ use hexad_runtime::{Pool, Reservation};
 
 use crate::entry::Key;
 use crate::snapshot::View;
+use histogram::Histogram;
 use interleave::Interleaved;
 use layer::{Layer, Room};
 pub use matches::Matches;
@@ -60,6 +62,8 @@ pub struct Scan {
     request: Request,
     /// How many of the first columns the caller reads, if it takes sums.
     read_columns: Option<usize>,
+    /// If the caller reads only the last column.
+    histogram: Option<Box<Histogram>>,
     /// Those that have hits left, oldest first. `None` before the first batch.
     layers: Option<Vec<Layer>>,
     /// Rows that did not fit in the last batch.
@@ -79,6 +83,7 @@ impl Scan {
         Self {
             request,
             read_columns: None,
+            histogram: None,
             layers: None,
             surplus: Matches::default(),
             buffers: MergeBuffers::default(),
@@ -93,6 +98,13 @@ impl Scan {
     pub fn sum_after(&mut self, columns: usize) {
         assert!((self.request.prefix_len..3).contains(&columns));
         self.read_columns = Some(columns);
+    }
+
+    /// Lets one row stand for many quads of one graph that agree in the column after a prefix of two, whatever their keys. The
+    /// keys and the order of the rows then mean nothing.
+    pub fn sum_over_keys(&mut self) {
+        assert!(self.request.prefix_len == 2 && self.read_columns.is_none());
+        self.histogram = Some(Box::default());
     }
 
     /// Replaces `matches` with the next rows, at most `max_rows` of them. False when none were left.
@@ -116,6 +128,9 @@ impl Scan {
             let room = (max_rows.min(reserved_rows) - matches.len()).max(STEP_ROWS_MIN);
             summed_entries += self.step(&mut layers, matches, room)?;
         }
+        if let Some(histogram) = &mut self.histogram {
+            histogram.flush(matches);
+        }
         if !matches.times.is_empty() {
             matches.times.resize(matches.len(), 1);
         }
@@ -135,10 +150,17 @@ impl Scan {
             next_key = next_key.min(key.max(layer.key()));
             (first, key) = if layer.key() < key { (index, layer.key()) } else { (first, key) };
         }
-        let has_taken = key < next_key
-            && self.read_columns.is_none()
-            && layers[first].take_plain_keys(&self.request, next_key, room, matches)?;
-        let summed_entries = if has_taken { 0 } else { self.take_key(layers, key, matches, room)? };
+        let mut summed_entries = match self.histogram.as_mut().filter(|_| key < next_key) {
+            Some(histogram) => layers[first].count_plain_keys(&self.request, next_key, histogram)?,
+            None => 0,
+        };
+        let has_taken = summed_entries > 0
+            || key < next_key
+                && self.read_columns.is_none()
+                && layers[first].take_plain_keys(&self.request, next_key, room, matches)?;
+        if !has_taken {
+            summed_entries = self.take_key(layers, key, matches, room)?;
+        }
         if layers.iter().any(Layer::is_done) {
             layers.retain(|layer| !layer.is_done());
         }
@@ -205,6 +227,7 @@ impl Scan {
         let bytes = layers.iter().map(Layer::buffer_bytes).sum::<usize>()
             + self.surplus.size_bytes()
             + self.buffers.size_bytes()
+            + self.histogram.as_ref().map_or(0, |it| it.size_bytes())
             + self.interleaved.size_bytes();
         if self.charge.is_some() || bytes > UNCHARGED_BYTES_MAX {
             let charge = self.charge.get_or_insert_with(|| self.request.view.memory.overhead(Pool::Query));

@@ -4,6 +4,7 @@
 //!
 //! - **By ranks.** One run has nearly all of the part, and each of its entries there is a visible triple of its own. Their
 //!   number is a difference of two ranks. Only the triples that other layers mention are looked up, to correct it.
+//! - **By the ranks of several runs,** in the same way, once it has been shown that they are [apart](apart).
 //! - **By a scan,** if the part is short.
 //! - **By its changes.** The store [keeps](kept) the answers to recent questions, each with its commit. The triples that
 //!   were written between that commit and the snapshot are looked up at both.
@@ -11,6 +12,7 @@
 //! So a first count costs as much as the young layers are large, and later ones as much as has been written since. The most
 //! common are [made ahead](totals).
 
+mod apart;
 mod kept;
 mod part;
 mod totals;
@@ -36,6 +38,8 @@ pub const TALLY_STEP_ENTRIES: u64 = 32 << 10;
 const ENTRIES_PER_LOOK_UP: u64 = 16;
 /// Finding a part's ranks in one layer takes as long as scanning so many.
 const ENTRIES_PER_RANK: u64 = 256;
+/// So many entries of runs are shown to be apart in the time that one is scanned among many runs.
+const APART_ENTRIES_PER_ENTRY: u64 = 4;
 const BATCH_ROWS: usize = 4096;
 
 /// What is to be counted.
@@ -194,9 +198,21 @@ impl Tally {
             && let Some((run, graph)) = largest.as_plain(&work.view, &work.question)
         {
             *self.sums.entry(work.question.group_of(&middle, graph)).or_default() += largest.len() as i64;
-            let cost = cost + self.correct(&alone(&work.view, run), &others, &keys, None)?;
+            let cost = cost + self.correct(&alone(&work.view, [run]), &others, &keys, None)?;
             // These rows are few, and the sums may be taken out only with them.
             return self.read(u64::MAX).map(|_| Some(cost));
+        }
+        let mut parts = Vec::from_iter(others.into_iter().chain([largest]));
+        let may_be_apart = commits.is_none()
+            && cuts.is_empty()
+            && matches!(work.question.order, Order::Pso | Order::Pos)
+            && entries > work.step_entries
+            && entries <= work.step_entries * APART_ENTRIES_PER_ENTRY;
+        if may_be_apart && keys.start[0] != keys.end[0] {
+            let of_predicate = keys_with(&middle[..1]);
+            cuts.extend([of_predicate.start, of_predicate.end].into_iter().filter(is_within));
+        } else if may_be_apart && let Some(look_ups) = self.add_ranks_if_apart(&mut parts, &keys, &middle)? {
+            return self.read(u64::MAX).map(|_| Some(cost + entries / APART_ENTRIES_PER_ENTRY + look_ups));
         }
         cuts.extend(Some(middle).filter(|middle| cuts.is_empty() && is_within(middle)));
         if entries > work.step_entries && !cuts.is_empty() {
@@ -205,10 +221,7 @@ impl Tally {
             return Ok(Some(cost));
         }
         let look_ups = match &work.earlier {
-            Some(earlier) => {
-                let parts = Vec::from_iter(others.into_iter().chain([largest]));
-                self.correct(&earlier.view, &parts, &keys, commits.as_ref())?
-            }
+            Some(earlier) => self.correct(&earlier.view, &parts, &keys, commits.as_ref())?,
             None => {
                 self.begin_scan(keys);
                 0
@@ -216,6 +229,34 @@ impl Tally {
         };
         self.read(work.step_entries)?;
         Ok(Some(cost + entries.min(work.step_entries) + look_ups))
+    }
+
+    /// Counts the `parts` of some `keys`, which have one group and one first column, if those that are plain runs are apart and the
+    /// others are small. Returns the cost of the look-ups that it has begun.
+    fn add_ranks_if_apart(
+        &mut self,
+        parts: &mut [Part<'_>],
+        keys: &Range<Key>,
+        middle: &Key,
+    ) -> Result<Option<u64>> {
+        let work = self.work.clone();
+        let as_plain = |part: &Part<'_>| {
+            part.as_plain(&work.view, &work.question).map(|(run, graph)| (run.clone(), graph))
+        };
+        parts.sort_by_cached_key(|part| as_plain(part).is_none());
+        let runs = Vec::from_iter(parts.iter().map_while(as_plain));
+        let (plain, others) = parts.split_at(runs.len());
+        if runs.len() < 2
+            || others.iter().map(Part::len).sum::<u64>() * ENTRIES_PER_LOOK_UP > work.step_entries
+            || !apart::are_apart(plain, keys, &work.view)?
+        {
+            return Ok(None);
+        }
+        for (part, (_, graph)) in plain.iter().zip(&runs) {
+            *self.sums.entry(work.question.group_of(middle, *graph)).or_default() += part.len() as i64;
+        }
+        // They share no triple here, so their order does not matter.
+        self.correct(&alone(&work.view, runs.iter().map(|(run, _)| run)), others, keys, None).map(Some)
     }
 
     fn begin_scan(&mut self, keys: Range<Key>) {
@@ -356,9 +397,9 @@ fn commits_between(a: &View, b: &View) -> Range<Commit> {
     a.at.min(b.at) + 1..a.at.max(b.at) + 1
 }
 
-/// What `view` would see if there were no other layer than `run`.
-fn alone(view: &View, run: &Arc<IndexRun>) -> Arc<View> {
-    let runs = Arc::new(Runs::from_iter([Run::Index(run.clone())]));
+/// What `view` would see if there were no other layer than these `runs`.
+fn alone<'a>(view: &View, runs: impl IntoIterator<Item = &'a Arc<IndexRun>>) -> Arc<View> {
+    let runs = Arc::new(Runs::from_iter(runs.into_iter().cloned().map(Run::Index)));
     Arc::new(View {
         layers: Arc::new(Layers { runs, ..Layers::default() }),
         overlays: Vec::new(),

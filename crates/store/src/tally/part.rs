@@ -100,6 +100,23 @@ impl<'a> Part<'a> {
         is_plain.then_some((*run, only_graph.unwrap_or_default()))
     }
 
+    /// Appends the different values that a run has in one `column`, the second or the third. `keys` are those that it was made
+    /// for, and agree in the columns before.
+    pub fn distinct_values(&self, keys: &Range<Key>, column: usize, out: &mut Vec<Id>) -> Result<()> {
+        let Self::Run(run, ranks) = self else { unreachable!("a memtable is never plain") };
+        let (keys, first) = (keys.start.max(run.floor.unwrap_or_default())..keys.end, out.len());
+        pieces(run, ranks.clone()).try_for_each(|(piece, _)| {
+            piece.table.for_each_block(&keys, |block, within| {
+                let start = out.len();
+                block.read_level(column, within, out);
+                // A branch may go on from the block before.
+                if start > first && out.get(start) == Some(&out[start - 1]) {
+                    out.remove(start);
+                }
+            })
+        })
+    }
+
     /// `keys` are those that it was made for.
     pub fn for_each_entry(&self, keys: &Range<Key>, mut visit: impl FnMut(&Entry)) -> Result<()> {
         match self {

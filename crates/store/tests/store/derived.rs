@@ -1,8 +1,10 @@
 //! Adjacency lists, columns and bitmaps, in a shard that owns one id in 132.
 
+use std::collections::BTreeMap;
+
 use hexad_model::{GraphTarget, Id, Inline, Order, Quad, ShardChanges, ShardId, Side, TermKind};
 use hexad_runtime::{Env, Pool, sim};
-use hexad_store::{Cache, Class, Domain, ShardStore, Snapshot};
+use hexad_store::{Cache, Class, Domain, Matches, ShardStore, Snapshot};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -56,7 +58,9 @@ fn draw(random: &mut StdRng, count: usize, is_in_any_graph: bool) -> Vec<(Side, 
     quads.flat_map(|quad| Side::BOTH.map(|side| (side, quad))).collect()
 }
 
-fn check_joins(snapshot: &Snapshot, quads: &Quads, random: &mut StdRng) {
+/// Returns how many rows were saved by counting values in place.
+fn check_joins(snapshot: &Snapshot, quads: &Quads, random: &mut StdRng) -> usize {
+    let mut summed_quads = 0;
     for order in [Order::Pso, Order::Pos] {
         let rows = quads.sorted(order);
         for predicate in PREDICATES {
@@ -69,8 +73,22 @@ fn check_joins(snapshot: &Snapshot, quads: &Quads, random: &mut StdRng) {
             let expected = rows.iter().filter(|row| keys.binary_search(&[row[0], row[1], Id(0)]).is_ok());
             let found = scan(snapshot, order, 2, &keys, [1, 70, 100_000][random.random_range(0..3)]).unwrap();
             assert!(found.iter().eq(expected), "{order:?} {predicate:?} at {}", snapshot.at());
+
+            let (mut scan, mut matches) = (snapshot.scan(order, 2, keys), Matches::default());
+            let mut surplus = BTreeMap::<[Id; 2], i64>::new();
+            scan.sum_over_keys();
+            while scan.next(&mut matches, [1, 70, 100_000][random.random_range(0..3)]).unwrap() {
+                let [_, _, values, graphs] = &matches.columns;
+                for row in 0..matches.len() {
+                    *surplus.entry([values[row], graphs[row]]).or_default() += matches.times(row) as i64;
+                }
+                summed_quads += matches.quads() - matches.len();
+            }
+            found.iter().for_each(|row| *surplus.entry([row[2], row[3]]).or_default() -= 1);
+            assert!(surplus.values().all(|it| *it == 0), "{order:?} {predicate:?} at {}", snapshot.at());
         }
     }
+    summed_quads
 }
 
 #[test]
@@ -80,6 +98,7 @@ fn structures_are_made_for_what_is_sought_give_every_snapshot_exactly_and_go_whe
         let cache = Cache::new(&env.memory).scrambling(true);
         let store = ShardStore::open(&env, "shard", SHARD, &cache).unwrap();
         let (mut quads, mut states, mut bitmaps) = (Quads::default(), Vec::new(), 0);
+        let mut summed_quads = 0;
         for commit in 1..=8 {
             let (is_young, count) =
                 (commit > 3, [16_000, 16_000, 16_000, 6_000, 300, 300, 300, 300][commit as usize - 1]);
@@ -100,7 +119,7 @@ fn structures_are_made_for_what_is_sought_give_every_snapshot_exactly_and_go_whe
             while !is_young && store.compact_step().unwrap() {}
             for (at, quads) in states.iter().rev().take(4).chain(states.last()) {
                 let snapshot = store.snapshot(*at).unwrap();
-                check_joins(&snapshot, quads, random);
+                summed_quads += check_joins(&snapshot, quads, random);
                 bitmaps += check_classes(&snapshot, quads);
                 assert!(store.review_derived().unwrap() > 0 || commit >= 7);
             }
@@ -111,7 +130,10 @@ fn structures_are_made_for_what_is_sought_give_every_snapshot_exactly_and_go_whe
             check_joins(&overlaid, &cleared, random);
             check_classes(&overlaid, &cleared);
         }
-        assert!(bitmaps > 100 && cache.derived_bytes() > 0, "{bitmaps}");
+        assert!(
+            bitmaps > 100 && summed_quads > 10_000 && cache.derived_bytes() > 0,
+            "{bitmaps} {summed_quads}"
+        );
 
         let used_bytes = env.memory.used(Pool::Cache);
         (0..400).for_each(|_| _ = store.review_derived().unwrap());

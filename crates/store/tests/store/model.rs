@@ -140,7 +140,7 @@ pub fn check_classes(snapshot: &Snapshot, quads: &Quads) -> usize {
         let Some(members) = snapshot.members(class, 10_000).unwrap() else { continue };
         let of_class = rows.iter().filter(|row| row[..2] == prefix && (is_union || row[3] == graph));
         let expected = BTreeSet::from_iter(of_class.map(|row| row[2]));
-        let unsettled = snapshot.unsettled(class, &members, usize::MAX).unwrap();
+        let unsettled = snapshot.unsettled(class, if is_union { 3 } else { usize::MAX });
         let changes = snapshot.changes(Order::Pos, prefix, graph, usize::MAX).unwrap();
         let (changes, listed) =
             (changes.into_iter().collect::<BTreeMap<_, _>>(), BTreeSet::from_iter(unsettled.ids));

@@ -98,6 +98,35 @@ fn count(snapshot: &Snapshot, order: Order, prefix: &[Id], by: Groups) -> (Vec<(
 }
 
 #[test]
+fn loads_with_subjects_of_their_own_are_counted_by_ranks_and_any_repeat_among_them_is_found() {
+    sim::run(0, async |world| {
+        let (env, random) = (world.start(1), &mut StdRng::seed_from_u64(1));
+        let store = ShardStore::open(&env, "shard", WHOLE, &Cache::new(&env.memory)).unwrap();
+        let mut all = load_typed_subjects(&env, &store);
+        let rows = all.sorted(Order::Spo);
+        let some = |first: usize, step| rows[first..].iter().step_by(step).map(|row| Order::Spo.quad(*row));
+        let (found, cost) = count(&store.snapshot(LOADS).unwrap(), Order::Pso, &[], Groups::One);
+        assert_eq!(found, [(Id::UNBOUND, rows.len() as u64)]);
+        assert!(cost < rows.len() as u64 / 2, "{cost}");
+
+        let (deletes, inserts) = (on_both_sides(some(0, 997)), on_both_sides(some(1, 997)));
+        let changes = ShardChanges { deletes, inserts, ..Default::default() };
+        store.apply(LOADS + 1, &changes).unwrap();
+        all.apply(&changes);
+        for round in 0..2 {
+            // A store keeps its counts, and a copy has none.
+            store.flush().unwrap();
+            for _ in 0..8 {
+                let fresh =
+                    ShardStore::open_existing(&env, "shard", WHOLE, &Cache::new(&env.memory)).unwrap();
+                check_counts(&fresh.snapshot(fresh.applied()).unwrap(), &all, random);
+            }
+            load(&env, &store, &mut all, some(round, 7_919));
+        }
+    });
+}
+
+#[test]
 fn once_the_totals_are_made_a_first_count_reads_only_what_was_written_since() {
     sim::run(0, async |world| {
         let env = world.start(1);

@@ -210,6 +210,12 @@ impl<'a> Groups<'a> {
             };
             return Ok(None);
         }
+        let is_counting = matches!(self.spec.fold, Fold::Weights | Fold::Count(_)) && batch.weights.is_none();
+        let is_light =
+            || batch.len >= self.weights.len() && self.weights.iter().all(|weight| *weight < u64::MAX / 2);
+        let unknown = (is_counting && is_light()).then(|| self.table.count_known(batch, &mut self.weights));
+        let unknown = unknown.flatten().map(|rows| batch.take(&rows));
+        let batch = unknown.as_ref().unwrap_or(batch);
         let numbers = self.number(batch);
         let rows = numbers.iter().map(|&number| number as usize).enumerate();
         match &self.spec.fold {

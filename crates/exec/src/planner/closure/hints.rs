@@ -47,6 +47,10 @@ pub(super) struct Hierarchy {
 }
 
 impl Hierarchy {
+    pub fn nodes(&self) -> usize {
+        self.numbering.len()
+    }
+
     pub fn neighbours(&self, id: Id) -> impl Iterator<Item = Id> {
         let nodes = self.numbering.get(id).map_or(&[][..], |node| self.adjacency.of(node));
         nodes.iter().map(|&node| self.numbering.ids[node as usize])

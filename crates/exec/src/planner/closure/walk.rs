@@ -23,6 +23,10 @@ use crate::rows::{Batch, Buffer};
 
 /// The most edges that it reads, and the most ids in the rows that it gives.
 const EDGES_MAX: f64 = 32_768.0;
+/// The most edges that it follows in an exact copy from one node, which takes some milliseconds.
+const FAR_EDGES_MAX: usize = 256 << 10;
+/// What it then holds for each id of its rows.
+const FAR_ID_BYTES: usize = 32;
 const ROUNDS_MAX: usize = 32;
 /// What the coordinator holds for each node or edge of a walk, at most.
 const ITEM_BYTES: usize = 128;
@@ -116,7 +120,9 @@ impl Planner<'_> {
 
     /// Joins each of `rows` with the paths from its own one of `origins`, or the only row with those from all of them.
     async fn walk_from(&mut self, rows: Batch, origins: &[Id], path: &Path<'_>) -> Result<Option<Fragment>> {
-        let Some(mut explored) = self.explore(origins, path).await? else { return Ok(None) };
+        let Some(mut explored) = self.explore(origins, path).await? else {
+            return self.walk_far(rows, origins, path).await;
+        };
         let mut outsiders = FxHashSet::default();
         if path.checks_origins {
             outsiders.extend(origins.iter().filter(|&&origin| explored.neighbours(origin).is_empty()));
@@ -146,15 +152,47 @@ impl Planner<'_> {
                 return Ok(None);
             }
         }
-        let joined = rows.take(&owners).bind(path.end.var().map(|var| (var, ends)));
-        if joined.is_empty() {
-            return Ok(Some(Fragment::empty()));
+        self.place_walked(rows.take(&owners).bind(path.end.var().map(|var| (var, ends))), path)
+            .await
+            .map(Some)
+    }
+
+    /// As [`Self::walk_from`] for one row, over an exact copy. That needs only a bit and an id for each node, so it can go further.
+    async fn walk_far(&mut self, row: Batch, origins: &[Id], path: &Path<'_>) -> Result<Option<Fragment>> {
+        let ([origin], Some(end)) = (origins, path.end.var()) else { return Ok(None) };
+        if !path.many_steps || path.cap.is_some() {
+            return Ok(None);
         }
-        let is_large = (joined.len * width) as f64 > self.tuned(UNPLACED_IDS_MAX);
+        let Some(hierarchy) = self.hierarchy(path, false).await? else { return Ok(None) };
+        let Some(validity) = &hierarchy.validity else { return Ok(None) };
+        let (mut grant, row_bytes) = (self.site.grant(), FAR_ID_BYTES * (row.columns.len() + 1));
+        let mut starts = Vec::from_iter(hierarchy.neighbours(*origin));
+        // Without neighbours it may not be a node of the graph, and a short walk finds that out.
+        if starts.is_empty()
+            || !grant.try_reserve_spillable(hierarchy.nodes().min(FAR_EDGES_MAX) * row_bytes)
+            || !self.is_exact(validity, path).await
+        {
+            return Ok(None);
+        }
+        starts.extend(path.closure.zero_steps.then_some(*origin));
+        starts.sort_unstable();
+        starts.dedup();
+        let Some(reached) = hierarchy.reached_from(&starts, FAR_EDGES_MAX) else { return Ok(None) };
+        let ends = Vec::from_iter(starts.iter().copied().chain(reached));
+        self.site.pace(ends.len()).await?;
+        self.place_walked(row.take(&vec![0; ends.len()]).bind([(end, ends)]), path).await.map(Some)
+    }
+
+    /// Leaves the rows that a walk has `joined` here, or sends them to the shards if they are many.
+    async fn place_walked(&mut self, joined: Batch, path: &Path<'_>) -> Result<Fragment> {
+        if joined.is_empty() {
+            return Ok(Fragment::empty());
+        }
+        let is_large = (joined.len * joined.columns.len()) as f64 > self.tuned(UNPLACED_IDS_MAX);
         let joined = Fragment::of(joined);
         match path.end.var() {
-            Some(var) if is_large => self.run(joined, Route::Home { var, count_hubs: true }).await.map(Some),
-            _ => Ok(Some(joined)),
+            Some(var) if is_large => self.run(joined, Route::Home { var, count_hubs: true }).await,
+            _ => Ok(joined),
         }
     }
 

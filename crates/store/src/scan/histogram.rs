@@ -1,0 +1,42 @@
+//! Counting the values of many keys where they lie in [lists](crate::derived::Lists), without making a row of each.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::Matches;
+use crate::derived::Lists;
+
+/// How often each code of some lists has been passed.
+#[derive(Default)]
+pub(super) struct Histogram {
+    lists: Option<Arc<Lists>>,
+    counts: Vec<u64>,
+    /// Their sum.
+    pub entries: usize,
+}
+
+impl Histogram {
+    pub fn size_bytes(&self) -> usize {
+        size_of_val(&self.counts[..])
+    }
+
+    /// The `lists` have codes, and are the same at every call.
+    pub fn add(&mut self, lists: &Arc<Lists>, entries: Range<usize>) {
+        if self.lists.is_none() {
+            (self.lists, self.counts) = (Some(lists.clone()), vec![0; lists.table().len()]);
+        }
+        self.entries += entries.len();
+        lists.count(entries, &mut self.counts);
+    }
+
+    /// Appends a row for each value that it has counted, and forgets those.
+    pub fn flush(&mut self, matches: &mut Matches) {
+        let Some(lists) = self.lists.as_ref().filter(|_| self.entries > 0) else { return };
+        matches.times.resize(matches.len(), 1);
+        for (value, count) in lists.table().iter().zip(&mut self.counts).filter(|(_, count)| **count > 0) {
+            matches.push(0, &[0, 0, value.0, lists.graph.0], 2);
+            matches.times.push(std::mem::take(count));
+        }
+        self.entries = 0;
+    }
+}
