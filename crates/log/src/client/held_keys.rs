@@ -10,12 +10,17 @@ use std::time::Duration;
 
 use hexad_runtime::Task;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Log, append};
 use crate::record::{IdempotencyKey, KeyState, Outcome, Record};
+use crate::state::REFUSALS_REMEMBERED;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
+/// The log forgets refusals by their number, whoever's they are. Each is a commit, so a look-up is renewed after this many too.
+const RENEWAL_COMMITS: u64 = REFUSALS_REMEMBERED as u64 / 6;
+/// Most requests are over by then, and need not hear of commits at all.
+const RENEWAL_INTERVAL_MIN: Duration = Duration::from_millis(250);
 
 /// While it lasts, this node's writes with its key may commit however long ago that was looked up.
 pub struct KeyHold {
@@ -59,7 +64,7 @@ impl Log {
     }
 
     async fn keep_renewing(self, renewal: Arc<Renewal>) {
-        sleep(RENEWAL_INTERVAL).await;
+        self.until_renewal(&renewal).await;
         self.0.held_keys.add(&renewal);
         loop {
             let (through, sent_after) = (renewal.through.load(Relaxed), self.known_commit());
@@ -74,7 +79,14 @@ impl Log {
                     Err(_) => {}
                 }
             }
-            sleep(RENEWAL_INTERVAL).await;
+            self.until_renewal(&renewal).await;
         }
+    }
+
+    async fn until_renewal(&self, renewal: &Renewal) {
+        sleep(RENEWAL_INTERVAL_MIN).await;
+        let (mut known, due) =
+            (self.0.known_commit.subscribe(), renewal.through.load(Relaxed) + RENEWAL_COMMITS);
+        let _ = timeout(RENEWAL_INTERVAL - RENEWAL_INTERVAL_MIN, known.wait_for(|&known| known >= due)).await;
     }
 }

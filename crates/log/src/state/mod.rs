@@ -36,6 +36,7 @@ pub(crate) const FOUNDING_TERM: u64 = 1;
 const REQUEST_GENERATIONS: usize = 4;
 /// So 49,152 refused keys are remembered, or those of twelve minutes. A write that has taken longer must be sent again.
 const REFUSAL_GENERATIONS: usize = 12;
+pub(crate) const REFUSALS_REMEMBERED: usize = REFUSAL_GENERATIONS * recent::GENERATION_KEYS;
 /// The [`KeyUse::fingerprint`] of an append's name if it was taken, and if it was withdrawn.
 const TAKEN: u64 = 0;
 pub(crate) const WITHDRAWN: u64 = 1;

@@ -382,6 +382,21 @@ fn a_long_write_commits_although_keys_and_refusals_expire_meanwhile() {
 }
 
 #[test]
+fn a_long_write_commits_although_others_are_refused_faster_than_the_log_remembers() {
+    let flood = async |cluster: &Cluster| {
+        let (log, began) = (cluster.log(0), Instant::now());
+        let refuse = async |number: u32| {
+            log.withdraw_sendings(&format!("other {number}"), Instant::now() + 10 * SECOND).await.unwrap()
+        };
+        for first in (0..56_000).step_by(100) {
+            join_all((first..first + 100).map(refuse)).await;
+        }
+        assert!(began.elapsed() < 25 * SECOND);
+    };
+    outcome_of_long_write(flood, |outcome| matches!(outcome, Ok(Outcome::Committed { .. })));
+}
+
+#[test]
 fn a_long_write_does_not_commit_after_a_forgotten_sending() {
     outcome_of_long_write(async |cluster| _ = cluster.write(0, keyed(1)).await, is_turned_away);
 }
