@@ -39,7 +39,7 @@ use self::sharing::Sharing;
 use self::standing::Reporter;
 use crate::ClearRoom;
 use crate::config::{Limits, LogConfig};
-use crate::feed::{self, Feed, Relays, TickRoom};
+use crate::feed::{self, Demand, Feed, Relays, TickRoom};
 use crate::incarnation::Incarnations;
 use crate::record::{IdempotencyKey, KeyState, Outcome, ReadPoint, Record};
 use crate::voter::messages::{News, Pin, ReportDurable, Unchanged};
@@ -96,6 +96,7 @@ pub(crate) struct Shared {
     pub lateness: Mutex<Duration>,
     pub relays: Relays,
     pub tick_room: TickRoom,
+    pub demand: Demand,
     /// The newest commit that this node has heard of.
     pub known_commit: watch::Sender<Commit>,
     /// Starts as [`LogConfig::is_folder_new`], and is false once a quorum has confirmed a commit, until the log is lost.
@@ -161,6 +162,7 @@ impl Log {
             read_delay: OnceLock::new(),
             lateness: Mutex::default(),
             relays: Relays::default(),
+            demand: Demand::default(),
             leader: watch::Sender::default(),
             contact: Mutex::new(Contact::new()),
             guesses: Mutex::default(),
@@ -197,6 +199,7 @@ impl Log {
     /// As [`Log::read_commit`], on the threads that run queries. It waits up to `slack` for other queries to share the
     /// cost of the messages.
     pub async fn read_commit_for_query(&self, slack: Duration) -> Result<ReadPoint> {
+        self.note_reader();
         self.0.read_commit_for_query(slack).await
     }
 
@@ -380,6 +383,12 @@ impl Log {
     /// Says that `commit` has been made, so a feed that does not deliver it promptly should try another source.
     pub fn expect(&self, commit: Commit) {
         self.0.expect(commit);
+        self.note_reader();
+    }
+
+    /// Says that somebody reads this node's replicas, so its feeds should bring each commit at once for a while.
+    pub fn note_reader(&self) {
+        self.0.demand.note_reader();
     }
 
     /// The events after `after` of a range of buckets, which need not be one of the placement's shards.

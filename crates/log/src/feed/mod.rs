@@ -11,6 +11,7 @@
 //! Only committed entries are served, so any source is as right as any other, and a slow one is simply
 //! raced against the next. Sources keep nothing about whom they serve.
 
+mod demand;
 pub(crate) mod narrow;
 mod patience;
 mod relay;
@@ -24,7 +25,9 @@ use hexad_model::{Commit, History, RaftTerms, ShardId};
 use hexad_runtime::{Memory, Message, Pool, TrafficClass, Unpooled};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 
+pub(crate) use self::demand::Demand;
 pub(crate) use self::relay::Relays;
 pub(crate) use self::source::serve;
 use self::upstream::Upstream;
@@ -42,6 +45,8 @@ const BATCH_BYTES: usize = 256 << 10;
 const DECODED_BYTES_PER_BYTE: usize = 8;
 /// A batch of at most this size is decoded without waiting for [`TickRoom`].
 const SMALL_BATCH_BYTES: usize = 8 << 10;
+/// After a larger batch a feed does not rest. It would gain little, and might fall out of its relay's buffer.
+const RESTFUL_BATCH_BYTES: usize = 32 << 10;
 
 /// The memory for the large ticks of all of a node's feeds. Each could be megabytes, so with many shards they take turns.
 pub(crate) struct TickRoom {
@@ -130,17 +135,33 @@ pub struct Feed {
     upstream: Upstream,
     /// For the last tick, if that was large.
     room: Option<(OwnedSemaphorePermit, Unpooled)>,
+    may_rest: bool,
+    /// When the last tick came, if the feed may [rest](demand) after it.
+    rests_from: Option<Instant>,
 }
 
 impl Feed {
     pub(crate) fn new(shared: Arc<Shared>, range: ShardId, after: Commit) -> Self {
-        Self { upstream: Upstream::of_replica(range), shared, range, after, room: None }
+        Self {
+            upstream: Upstream::of_replica(range),
+            shared,
+            range,
+            after,
+            room: None,
+            may_rest: false,
+            rests_from: None,
+        }
     }
 
     /// Has the feed take whatever entries a voter still has, until it is current. That is for a replica that no peer
     /// can replace: otherwise one that is so far behind gets [`Trimmed`], since it catches up sooner from a copy.
     pub fn take_kept_entries(&mut self) {
         self.upstream.takes_kept = true;
+    }
+
+    /// Lets the feed deliver in fewer ticks while no [reader](crate::Log::note_reader) has come lately.
+    pub fn rest_while_unread(&mut self) {
+        self.may_rest = true;
     }
 
     /// Whether the last tick holds memory that the node's other feeds may be waiting for. It does until the next is
@@ -153,6 +174,9 @@ impl Feed {
     /// few seconds. Dropping the future loses nothing.
     pub async fn next(&mut self) -> Result<Tick, Trimmed> {
         self.room = None;
+        if let Some(fed_at) = self.rests_from {
+            self.shared.demand.rest(fed_at).await;
+        }
         loop {
             let (batch, permit) = match self.upstream.fetch_usual(&self.shared, self.after).await? {
                 Some(batch) => (batch, None),
@@ -189,6 +213,8 @@ impl Feed {
                     return std::future::pending().await;
                 }
             };
+            let may_rest = self.may_rest && self.upstream.follows_relay() && batch.through > self.after;
+            self.rests_from = (may_rest && batch_bytes <= RESTFUL_BATCH_BYTES).then(Instant::now);
             self.after = batch.through;
             return Ok(Tick {
                 through: batch.through,

@@ -69,6 +69,11 @@ impl Upstream {
         Self { is_relay: true, patience: Patience::of_relay(), ..Self::of_replica(group) }
     }
 
+    /// Whether it is current, and has a relay.
+    pub fn follows_relay(&self) -> bool {
+        self.is_current && self.ranking.1.first().is_some_and(|source| source.group.is_some())
+    }
+
     /// The next batch after `after`, from whichever source has it first.
     pub async fn fetch(&mut self, shared: &Arc<Shared>, after: Commit) -> Result<Batch, Trimmed> {
         match self.fetch_within(shared, after, shared.limits.slice_bytes()).await? {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hexad_log::{Log, LogConfig, Record, ShardEvent, Trimmed, Write};
+use hexad_log::{Feed, Log, LogConfig, Record, ShardEvent, Trimmed, Write};
 use hexad_model::{Commit, Error, NodeId, Placement, Quad, Shard, ShardChanges, ShardId, Side};
 use hexad_runtime::{Env, sim};
 use tokio::sync::watch;
@@ -123,9 +123,14 @@ fn effect(changes: &ShardChanges) -> [BTreeSet<(bool, Quad)>; 2] {
 
 /// Runs a replica on every node, and gives how far each has come.
 pub fn follow_everywhere(cluster: &Cluster) -> Vec<watch::Receiver<Commit>> {
+    follow_everywhere_with(cluster, |_| {})
+}
+
+fn follow_everywhere_with(cluster: &Cluster, prepare: fn(&mut Feed)) -> Vec<watch::Receiver<Commit>> {
     let follow = |(&node, (env, log)): (&NodeId, &(Env, Log))| {
         let (through, watcher) = watch::channel(0);
         let mut feed = log.follow(cluster.config.founding.shards()[node as usize / 3].id, 0);
+        prepare(&mut feed);
         let replica = async move {
             while let Ok(tick) = feed.next().await {
                 through.send_replace(tick.through);
@@ -191,5 +196,31 @@ fn a_wanted_commit_gets_past_a_frozen_relay() {
             relayed = cluster.nodes[&15].0.net.traffic().messages_sent - before;
         }
         assert!(relayed >= 5, "it asks once, and answers four others: {relayed}");
+    });
+}
+
+#[test]
+fn replicas_that_nobody_reads_take_few_ticks_and_a_reader_waits_for_no_rest() {
+    sim::run(1, async |world| {
+        let cluster = Cluster::start(world, 75, 3).await;
+        let mut replicas = follow_everywhere_with(&cluster, Feed::rest_while_unread);
+        sleep(10 * SECOND).await;
+        let sent = |node| cluster.nodes[&node].0.net.traffic().messages_sent;
+        let (before, mut commit) = ([18, 19].map(sent), 0);
+        for number in 0..100 {
+            cluster.log(19).note_reader();
+            commit = cluster.write(0, insert(number)).await;
+            sleep(SECOND / 100).await;
+        }
+        let (unread, read) = (sent(18) - before[0], sent(19) - before[1]);
+        assert!(unread < 30 && read >= 90, "{unread} and {read} messages");
+
+        for number in 100..110 {
+            let (started, node) = (Instant::now(), 18 + (number - 100) as usize * 3);
+            cluster.log(node as NodeId).expect(commit);
+            replicas[node].wait_for(|&through| through >= commit).await.unwrap();
+            assert!(started.elapsed() < SECOND / 50);
+            commit = cluster.write(0, insert(number)).await;
+        }
     });
 }

@@ -43,6 +43,7 @@ pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<Shard
     let mut takes_kept = replica.missing().is_some();
     let open_feed = |takes_kept| {
         let mut feed = shared.log.follow(shard, store.applied());
+        feed.rest_while_unread();
         if takes_kept {
             feed.take_kept_entries();
         }

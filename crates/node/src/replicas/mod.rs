@@ -204,6 +204,7 @@ impl Replicas {
         if !self.0.was_queried.load(Ordering::Relaxed) {
             self.0.was_queried.store(true, Ordering::Relaxed);
         }
+        self.0.log.note_reader();
         let store = self.0.store_at(shard, at).await?;
         store.snapshot(at).map_err(|error| self.0.cannot_serve(shard, error))
     }
