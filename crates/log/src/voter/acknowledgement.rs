@@ -76,12 +76,18 @@ impl Voter {
         self.heard_from(voter).map_or(0, |heard| heard.noted_commit.min(synced))
     }
 
+    pub(super) fn noted_by_majority(&self) -> Commit {
+        let Some(state) = &self.state else { return 0 };
+        let voters = || state.layout.placement.voters();
+        nth_highest(voters().map(|voter| self.noted_by(voter)), majority(voters().count()))
+    }
+
     /// Lets clients see what a majority has noted.
     pub(super) fn raise_readable(&mut self) {
-        let (Some(state), Some(_)) = (&self.state, &self.leader) else { return };
-        let voters = || state.layout.placement.voters();
-        let noted = nth_highest(voters().map(|voter| self.noted_by(voter)), majority(voters().count()));
-        let readable = noted.min(self.applied);
+        if self.leader.is_none() {
+            return;
+        }
+        let readable = self.noted_by_majority().min(self.applied);
         self.leader.iter_mut().for_each(|leader| leader.readable = leader.readable.max(readable));
     }
 

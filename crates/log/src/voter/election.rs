@@ -1,6 +1,6 @@
 //! When a voter stands for election. Raft draws that at random; here the voters take turns, which is quicker.
 //!
-//! Nothing in this file bears on safety. Who may *win* is for Raft and for [`abstention`](super::abstention).
+//! Only the [early votes](Voter::keep_if_early_vote) bear on safety. Who may *win* is for Raft and for [`abstention`](super::abstention).
 
 use std::collections::BTreeMap;
 
@@ -38,6 +38,8 @@ pub(super) struct Elections {
     timeout_ticks: usize,
     /// The latest of each candidate, by its Raft id.
     early_pre_votes: BTreeMap<u64, EarlyPreVote>,
+    /// The answers that came before this candidate's own ballot was durable, by Raft id.
+    early_votes: BTreeMap<u64, (Message, Incarnation)>,
 }
 
 /// A request for a pre-vote that came while this voter still backed its leader.
@@ -132,6 +134,27 @@ impl Voter {
         for (candidate, early) in std::mem::take(&mut self.elections.early_pre_votes) {
             if self.ticks <= early.last_tick && self.counts(candidate, early.incarnation) {
                 self.step(early.request, None);
+            }
+        }
+    }
+
+    /// Raft counts a candidate's own vote at once. So it must see no other until that one is durable. True if `message` is kept.
+    pub(super) fn keep_if_early_vote(&mut self, message: &Message, incarnation: Incarnation) -> bool {
+        let raft = &self.raw.raft;
+        let is_early = message.get_msg_type() == MessageType::MsgRequestVoteResponse
+            && (raft.state, raft.term) == (StateRole::Candidate, message.term)
+            && self.syncs.ballot() != (raft.term, raft.id);
+        if is_early {
+            self.elections.early_votes.insert(message.from, (message.clone(), incarnation));
+        }
+        is_early
+    }
+
+    /// To Raft, these too are messages that the network has delayed.
+    pub(super) fn count_early_votes(&mut self) {
+        for (voter, (vote, incarnation)) in std::mem::take(&mut self.elections.early_votes) {
+            if self.counts(voter, incarnation) && !self.keep_if_early_vote(&vote, incarnation) {
+                self.step(vote, None);
             }
         }
     }

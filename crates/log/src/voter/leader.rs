@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use hexad_model::{Commit, Error, NodeId, Placement, RandomId, Result};
-
+use raft::prelude::{Entry, EntryType};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -16,9 +16,10 @@ use super::messages::{Append, AppendReply, DiskHealth};
 use super::room::{RoomLedger, RoomVerdict};
 use super::trimming::Durability;
 use super::{FRESH_TICKS, TICK, Voter};
+use crate::entry::effect_of;
 use crate::record::{KeyState, Outcome, Record};
 use crate::sequencer::{Decision, Filed, Proposal, Provenance, RECALLED_BYTES_MAX, Sequencer};
-use crate::state::{majority, voters_of};
+use crate::state::{majority, voters, voters_of};
 use crate::storage::raft_id;
 
 /// A leader whose sync has taken this long looks for a successor.
@@ -124,6 +125,9 @@ impl Voter {
         if self.leader.take_if(|leader| !is_leader || leader.term != term).is_some() {
             tracing::info!(term, "no longer leading the commit log");
         }
+        if is_leader && self.leader.is_none() && self.numbered_term != term {
+            self.draw_numbers_early()?;
+        }
         if let (None, Some(state)) = (&self.leader, &self.state)
             && is_leader
             && self.applied == self.last().index
@@ -134,15 +138,15 @@ impl Voter {
             tracing::info!(term, commit = self.applied, "leading the commit log");
             let latest = self.store.latest(RECALLED_BYTES_MAX);
             let mut sequencer = Sequencer::new(state.clone(), self.applied, &latest, self.shared.limits)?;
-            let env = &self.shared.env;
-            let numbers = sequencer.draw_numbers(&latest, env.clock.now(), RandomId(env.random.u128()));
+            let time_ms = state.time_ms;
+            let numbers = self.draw_numbers(&mut sequencer, &latest);
             self.leader = Some(Leader {
                 term,
                 sequencer,
                 since: Instant::now(),
                 first_commit: numbers.as_ref().map_or(self.applied, |it| it.commit),
                 readable: 0,
-                clock: Clock::starting_at(state.time_ms),
+                clock: Clock::starting_at(time_ms),
                 waiting: BTreeMap::new(),
                 awaiting_zones: BTreeMap::new(),
                 bases: Bases::default(),
@@ -157,6 +161,36 @@ impl Voter {
             numbers.into_iter().for_each(|proposal| self.propose(proposal));
         }
         self.finish_change_of_voters();
+        Ok(())
+    }
+
+    /// The entry with which this leader begins, unless it has proposed that.
+    fn draw_numbers(&mut self, sequencer: &mut Sequencer, latest: &[Entry]) -> Option<Proposal> {
+        let (env, term) = (&self.shared.env, self.raw.raft.term);
+        let is_due = std::mem::replace(&mut self.numbered_term, term) != term;
+        is_due.then(|| sequencer.draw_numbers(latest, env.clock.now(), RandomId(env.random.u128()))).flatten()
+    }
+
+    /// Proposes that entry together with Raft's empty one, which saves an election a round. It follows from the log alone, and
+    /// is committed only with all of that. A change of voters is applied first, since it decides who commits what follows.
+    fn draw_numbers_early(&mut self) -> Result<()> {
+        let (raft, last) = (&self.raw.raft, self.last().index);
+        let unapplied = self.store.cached(self.applied + 1, last, RECALLED_BYTES_MAX).unwrap_or_default();
+        let is_plain = unapplied.last().is_some_and(|entry| entry.index == last)
+            && unapplied.iter().all(|entry| entry.get_entry_type() == EntryType::EntryNormal)
+            && raft.promotable()
+            && raft.lead_transferee.is_none();
+        let Some(mut state) = self.state.as_ref().filter(|it| is_plain && it.heir.is_none()).cloned() else {
+            return Ok(());
+        };
+        for entry in &unapplied {
+            state.apply_entry(entry, &effect_of(entry)?);
+        }
+        if voters(&state.layout) == self.raft_voters() {
+            let latest = self.store.latest(RECALLED_BYTES_MAX);
+            let mut sequencer = Sequencer::new(state, last, &[], self.shared.limits)?;
+            self.draw_numbers(&mut sequencer, &latest).into_iter().for_each(|it| self.propose(it));
+        }
         Ok(())
     }
 

@@ -191,6 +191,8 @@ struct Voter {
     hard_state: HardState,
     abstention: Abstention,
     leader: Option<Leader>,
+    /// The last term in which it has led and proposed its first entry.
+    numbered_term: u64,
     /// Records that wait for [room](room), each since when. They count as pending, which bounds them.
     awaiting_room: Vec<(Request, Instant)>,
     /// By Raft id. It is kept out of office too, so that a new leader need not wait to hear it again.
@@ -253,6 +255,7 @@ impl Voter {
             applied,
             hard_state,
             leader: None,
+            numbered_term: 0,
             awaiting_room: Vec::new(),
             heard: BTreeMap::new(),
             short_of_room_since: None,
@@ -281,14 +284,14 @@ impl Voter {
                 _ = inputs.recv_many(&mut batch, INPUTS_PER_STEP) => {
                     batch.drain(..).try_for_each(|input| self.take(input, &mut held, &mut pacing))
                 }
-                () = sleep_until(pacing.due()), if !held.is_empty() => Ok(()),
+                () = sleep_until(pacing.due(self.time_for_last_round())), if !held.is_empty() => Ok(()),
             };
             if stepped.is_ok() {
                 self.retry_awaiting_room();
             }
             if stepped.is_ok()
                 && !held.is_empty()
-                && (Instant::now() >= pacing.due() || held.len() >= INPUTS_MAX)
+                && (Instant::now() >= pacing.due(self.time_for_last_round()) || held.len() >= INPUTS_MAX)
             {
                 held.drain(..).for_each(|request| self.append(request, Instant::now()));
                 pacing.note_round(self.round_gap(), Instant::now());
@@ -303,6 +306,12 @@ impl Voter {
     fn round_gap(&self) -> Duration {
         let read_delay = self.shared.read_delay.get().map_or(Duration::ZERO, |delay| delay());
         self.state.as_ref().map_or(Duration::ZERO, |it| pacing::round_gap(&it.layout.placement, read_delay))
+    }
+
+    /// How long after it began the last round may hold up the next. That is no time once a majority has noted it.
+    fn time_for_last_round(&self) -> Duration {
+        let is_open = self.leader.is_some() && self.noted_by_majority() < self.last().index;
+        if is_open { pacing::time_for_round(self.syncs.note_time()) } else { Duration::ZERO }
     }
 
     /// Records go to `held`, for the next round.
@@ -387,6 +396,9 @@ impl Voter {
             };
             self.heard.insert(message.from, heard);
             self.keep_if_early_pre_vote(&message, incarnation);
+            if self.keep_if_early_vote(&message, incarnation) {
+                return;
+            }
             if let Some(leader) = &mut self.leader {
                 leader.note_disk(message.from, disk);
                 leader.room.note_message(&message);

@@ -1,11 +1,13 @@
 //! Group commit: how long the leader gathers records between two rounds.
 //!
 //! A round costs each voter three syncs, and every replica hears of it, whatever is in it. With a hundred small writes
-//! a second, that is more than the writes themselves cost. So there are two reasons to wait:
+//! a second, that is more than the writes themselves cost. So there are three reasons to wait:
 //!
+//! - A round [waits for the last](time_for_round) to be noted. Sent sooner, its entries would only queue at the same disks,
+//!   and keep them from noting that commit.
 //! - The [least gap](round_gap) holds for all records. A large cluster always has one, and a smaller one does while
 //!   its reads wait for cores.
-//! - A stream of independent writes is [gathered](Pacing) for as long as that makes fewer rounds. Writers that each wait
+//! - A stream of small, independent writes is [gathered](Pacing) for as long as that makes fewer rounds. Writers that each wait
 //!   for their last answer would only be slowed, so they are found out and left alone (journal/group-commit.md).
 //!
 //! Writers are slowed, and never refused. A record that comes after a quiet spell does not wait.
@@ -37,11 +39,14 @@ const USUAL_READ_DELAY: Duration = Duration::from_millis(5);
 /// The gap is this many times the rest of their delay. That is measured in mid-query, and so is only a part of the whole.
 const GAP_PER_READ_DELAY: u32 = 4;
 
+const ROUND_TIME_MAX: Duration = Duration::from_millis(500);
+
 /// The time between rounds while writes are gathered. It is a quarter of what a write may take.
 pub(super) const GATHERING: Duration = Duration::from_millis(25);
-/// A round costs less than this many writes, or this many bytes of them, so it waits for no more. For as few rounds, that
-/// delays writes less than a shorter time would: the write that fills a round does not wait at all.
+/// A round costs less than this many writes, so it waits for no more.
 const GATHERED_WRITES_MAX: usize = 8;
+/// It also costs less than this many bytes of them. A stream that has such rounds would save a tenth of its CPU for twice its
+/// wait, and so is not gathered.
 const GATHERED_BYTES_MAX: usize = 48 << 10;
 /// Each wait costs one credit, and one that pays earns this many. So gathering goes on if a third of the waits pay.
 const CREDIT_EARNED: u32 = 3;
@@ -62,6 +67,12 @@ pub(super) fn round_gap(placement: &Placement, read_delay: Duration) -> Duration
     }
     let for_reads = read_delay.saturating_sub(USUAL_READ_DELAY) * GAP_PER_READ_DELAY;
     for_size.max(for_reads.min(BUSY_GAP_PER_REPLICA_MAX * replicas as u32)).min(GAP_MAX)
+}
+
+/// The longest that a round waits for the last, where a note and its copy take `note_time`. It leaves one sync's time for the
+/// network, so that rounds overlap between voters that are far apart.
+pub(super) fn time_for_round(note_time: Duration) -> Duration {
+    (2 * note_time).min(ROUND_TIME_MAX)
 }
 
 /// Says when the next round is due.
@@ -104,19 +115,22 @@ impl Pacing {
         round.has_waited |= waited < GATHERING;
         round.records += 1;
         round.bytes += record.size_bytes();
-        round.is_full = round.records >= GATHERED_WRITES_MAX || round.bytes >= GATHERED_BYTES_MAX;
+        round.is_full = round.records >= GATHERED_WRITES_MAX;
         round.has_paid |= round.records > 1 && (round.is_full || waited >= GATHERING / 2);
-        round.is_urgent |= !is_blind || (round.is_full && round.records == 1);
+        round.is_urgent |= !is_blind;
+        if round.bytes >= GATHERED_BYTES_MAX {
+            (self.credit, self.next_trial) = (0, now + TRIAL_GAP);
+        }
     }
 
     fn is_gathering(&self) -> bool {
         self.credit > 0 && !self.round.is_urgent
     }
 
-    /// When the records that are held should be proposed.
-    pub fn due(&self) -> Instant {
-        self.last_round
-            + if self.is_gathering() && !self.round.is_full { self.gap.max(GATHERING) } else { self.gap }
+    /// When the records that are held should be proposed. That is at least `after` the last round.
+    pub fn due(&self, after: Duration) -> Instant {
+        let gathering = if self.is_gathering() && !self.round.is_full { GATHERING } else { Duration::ZERO };
+        self.last_round + self.gap.max(gathering).max(after)
     }
 
     /// Notes that they have been. The next round comes after `gap` at the earliest.
@@ -151,7 +165,7 @@ mod tests {
                 pacing.note_record(record, ms < answered_at, now);
                 held.push(ms);
             }
-            if !held.is_empty() && now >= pacing.due() {
+            if !held.is_empty() && now >= pacing.due(Duration::ZERO) {
                 pacing.note_round(Duration::ZERO, now);
                 (rounds, answered_at, longest) = (rounds + 1, ms + 2, longest.max(ms - held[0]));
                 for _ in held.drain(..) {
@@ -171,6 +185,15 @@ mod tests {
         let reads = Some(Reads { snapshot: 1, patterns: Vec::new() });
         let (rounds, writes, longest) = run(&Record::Write(Write { reads, ..Write::default() }), 0, comes);
         assert_eq!((rounds, longest), (writes, 0));
+    }
+
+    #[test]
+    fn a_stream_of_large_writes_is_seldom_held() {
+        let mut write = Write::default();
+        write.terms.push(hexad_model::TermRef::from_encoded(&"<".repeat(GATHERED_BYTES_MAX / 2)));
+        let comes = |ms: u32| xxhash_rust::xxh3::xxh3_64(&ms.to_le_bytes()).is_multiple_of(10);
+        let (rounds, writes, _) = run(&Record::Write(write), 0, comes);
+        assert!(rounds > writes * 99 / 100, "{rounds} {writes}");
     }
 
     #[test]

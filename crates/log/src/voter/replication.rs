@@ -5,7 +5,8 @@
 //! promises, a vote or an acknowledgement, is held back until the job that it depends on is durable.
 //!
 //! A rise of the commit index takes a job too. So a follower's answer to the message that told it of a commit says that
-//! it has noted that commit, which the leader [waits for](super::acknowledgement).
+//! it has noted that commit, which the leader [waits for](super::acknowledgement). That job also notes the entries as synced, so
+//! a round takes three syncs: of the segment, of the note and of its copy (journal/syncs-in-sequence.md).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use protobuf::Message as _;
 use raft::prelude::{ConfChange, ConfChangeType, Entry, Message, MessageType};
 use raft::{SnapshotStatus, StateRole};
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
 use super::messages::{DiskHealth, DiskProblem, RaftData, RaftSignal};
 use super::{FRESH_TICKS, Input, Voter};
@@ -28,6 +30,8 @@ use crate::storage::{HardState, Job, READ_BYTES, RaftSnapshot, Room, Store, Writ
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// The most messages that wait for one job. Raft sends again whatever is lost.
 const HELD_MESSAGES_MAX: usize = 4096;
+/// Entries that no commit has followed for this long are noted by themselves, so that an election need not do it.
+const UNNOTED_TICKS_MAX: usize = 3;
 
 /// The jobs that are not durable yet.
 pub(super) struct Syncs {
@@ -41,6 +45,13 @@ pub(super) struct Syncs {
     /// As of the last job.
     room: Room,
     busy_ticks: usize,
+    /// For how long the last job has been done, if it had entries.
+    unnoted_ticks: Option<usize>,
+    /// When the running job began, and how long the last one took that noted a commit and wrote no entries.
+    began: Instant,
+    note_time: Duration,
+    /// The term and the vote of the last job that is durable and had any.
+    ballot: (u64, u64),
     failure: Option<Error>,
 }
 
@@ -52,6 +63,8 @@ struct Batch {
     messages: Vec<Message>,
     bytes: usize,
     committed: Commit,
+    ballot: Option<(u64, u64)>,
+    has_entries: bool,
     /// Whether the leader has asked for room.
     is_room_wanted: bool,
 }
@@ -60,7 +73,7 @@ impl Syncs {
     pub fn start(shared: &Arc<Shared>, store: Arc<Store>, inputs: mpsc::Sender<Input>) -> Self {
         let (jobs, queue) = mpsc::channel(1);
         let mut writer = Writer::new(store, shared.config.segment_bytes);
-        writer.free_bytes_min = shared.config.free_bytes_min;
+        (writer.free_bytes_min, writer.defers_notes) = (shared.config.free_bytes_min, true);
         let writer = shared.env.tasks.spawn_essential(write_jobs(shared.clone(), writer, queue, inputs));
         let (next, next_job, room) = Default::default();
         Self {
@@ -72,6 +85,10 @@ impl Syncs {
             noted_commit: 0,
             room,
             busy_ticks: 0,
+            unnoted_ticks: None,
+            began: Instant::now(),
+            note_time: Duration::ZERO,
+            ballot: (0, 0),
             failure: None,
         }
     }
@@ -85,6 +102,8 @@ impl Syncs {
     pub fn push(&mut self, job: Job) {
         self.next.bytes += job.entries.iter().map(size_bytes).sum::<usize>();
         self.next.committed = self.next.committed.max(job.committed);
+        self.next.ballot = job.hard_state.map(|it| (it.term, it.vote)).or(self.next.ballot);
+        self.next.has_entries |= !job.entries.is_empty();
         self.next.is_room_wanted |= job.room_bytes > 0;
         self.next_job.merge(job);
     }
@@ -103,6 +122,18 @@ impl Syncs {
 
     pub fn tick(&mut self) {
         self.busy_ticks += usize::from(self.running.is_some());
+        self.unnoted_ticks.iter_mut().for_each(|ticks| *ticks += 1);
+        if self.unnoted_ticks.take_if(|ticks| *ticks >= UNNOTED_TICKS_MAX).is_some() {
+            self.push(Job { notes_entries: true, ..Job::default() });
+        }
+    }
+
+    pub fn note_time(&self) -> Duration {
+        self.note_time
+    }
+
+    pub fn ballot(&self) -> (u64, u64) {
+        self.ballot
     }
 
     pub fn is_busy(&self) -> bool {
@@ -191,6 +222,7 @@ impl Voter {
             } else if self.syncs.running.is_none() && !self.syncs.next_job.is_empty(self.syncs.noted_commit) {
                 let job = std::mem::take(&mut self.syncs.next_job);
                 self.syncs.running = Some(std::mem::take(&mut self.syncs.next));
+                (self.syncs.began, self.syncs.unnoted_ticks) = (Instant::now(), None);
                 self.syncs
                     .jobs
                     .try_send(job)
@@ -235,9 +267,16 @@ impl Voter {
         self.syncs.next.ready_number = ready.number();
 
         let mut messages = join_appends(ready.take_messages());
+        let log = &self.raw.raft.raft_log;
         for message in ready.take_persisted_messages() {
-            // This one promises nothing, and keeps the leader in office while disks are slow or full.
-            if message.get_msg_type() == MessageType::MsgHeartbeatResponse {
+            let promises_nothing = match message.get_msg_type() {
+                // It keeps the leader in office while disks are slow or full.
+                MessageType::MsgHeartbeatResponse => true,
+                // The voters then sync their ballots while the candidate does. It counts no vote before that.
+                MessageType::MsgRequestVote => log.persisted == log.last_index(),
+                _ => false,
+            };
+            if promises_nothing {
                 messages.push(message);
             } else if self.syncs.next.messages.len() < HELD_MESSAGES_MAX {
                 self.syncs.next.messages.push(message);
@@ -298,9 +337,15 @@ impl Voter {
         if self.syncs.failure.is_none() {
             let batch = self.syncs.running.take().expect("a job was running");
             self.syncs.busy_ticks = 0;
+            self.syncs.unnoted_ticks = batch.has_entries.then_some(0);
+            if !batch.has_entries && batch.committed > self.syncs.noted_commit {
+                self.syncs.note_time = self.syncs.began.elapsed();
+            }
+            self.syncs.ballot = batch.ballot.unwrap_or(self.syncs.ballot);
             self.syncs.noted_commit = self.syncs.noted_commit.max(batch.committed);
             let is_room_wanted = batch.is_room_wanted;
             self.release(batch);
+            self.count_early_votes();
             if is_room_wanted {
                 self.report_room();
             }
