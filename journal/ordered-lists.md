@@ -27,3 +27,9 @@ Each shard decides for itself, so no message or plan has changed, and it works i
 
 The ranking by numbers, the ranking by text and the top-k each had a shared value of their own. There is now one [`Threshold`](../crates/exec/src/operator/top/mod.rs), and one operator that hands on rows best first, with two judges.
 Tasks on different nodes do not share it. At 133 shards that would take a further round trip, or a message for each change, and the quota already gives each task about the threshold that sharing would: 16 rows in place of 100, by arithmetic.
+
+## When a list is made
+
+A derived structure is made once it would have saved its own work, and savings are forgotten within a minute. By arithmetic the list of `:year` would then never exist at the full size and 200 queries/s:
+only one query in fifty of that class meets a large hub, and those are its p99. So a scan counts eight times, and a large hub's first query has the list made.
+To keep that from making useless lists, a task first estimates how far it would have to walk, from the counts of the patterns that test the ids. Before that, every walk for the top journal at 10 million triples was given up, at a cost of a tenth.

@@ -122,7 +122,7 @@ impl Snapshot {
         let mut young = None;
         if old.runs() < view.runs().index(range.order).len() {
             let entries = unlisted.estimate(range.order, range.prefix())?.entries;
-            let young_work = work.min(entries * super::SEEK_WORK);
+            let young_work = work.min(entries * 2 * KEY_WORK);
             young = view.derived(&First { is_of_young_runs: true, ..recipe }, young_work)?;
         }
         // The old runs may since have been counted differently.

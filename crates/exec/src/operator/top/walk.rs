@@ -26,6 +26,11 @@ use crate::rows::Batch;
 /// A scan of fewer entries is as quick, and so is one of fewer than this many times the top.
 const SCANNED_ENTRIES_MIN: f64 = 1_000.0;
 const SCANNED_TOPS_MIN: f64 = 4.0;
+/// A query waits for its scan, while a list is made in the background. And the largest hubs, which set the slowest waits, are asked
+/// for too seldom to pay for a list otherwise. So a scan counts this many times.
+const TAIL_WEIGHT: u64 = 8;
+/// So many of the patterns that only test the ids are counted.
+const COUNTED_TESTS_MAX: usize = 4;
 /// The first lot only shows how many ids are solutions. It has this part of the ids that are expected to be needed.
 const FIRST_LOT_PARTS: usize = 8;
 /// An id of a young layer takes this part of the time of another, since new ids lie close together.
@@ -40,9 +45,10 @@ const TRIED_ID_BYTES: usize = 32;
 pub(crate) async fn walk<'a>(site: &'a dyn Site, ops: &'a [Op]) -> Result<Option<(Feed<'a>, &'a [Op])>> {
     let Some(way) = Way::through(ops) else { return Ok(None) };
     let Some(mut walk) = Walk::start(site, &way)? else { return Ok(None) };
+    let end = way.between.len() + 2;
     let seek_member = |place| if place == Place::Free(way.member) { Place::Bound(way.member) } else { place };
     let seek = Match { places: way.scan.places.map(seek_member), may_be_long: false, ..way.scan.clone() };
-    let (walked_ops, mut found) = ([&[Op::Match(seek)], &ops[1..way.ops]].concat(), site.buffer());
+    let (walked_ops, mut found) = ([&[Op::Match(seek)], &ops[1..end]].concat(), site.buffer());
     let lots = Feed::new(std::iter::from_fn(|| walk.next_lot().transpose()));
     let mut batches = Driver::new(site, &walked_ops, lots, usize::MAX)?;
     while let Some(batch) = batches.next().await? {
@@ -50,7 +56,7 @@ pub(crate) async fn walk<'a>(site: &'a dyn Site, ops: &'a [Op]) -> Result<Option
     }
     drop(batches);
     site.share.budget.walks[usize::from(walk.is_given_up)].fetch_add(1, Relaxed);
-    Ok((!walk.is_given_up).then(|| (Feed::buffer(site, Arc::new(found)), &ops[way.ops..])))
+    Ok((!walk.is_given_up).then(|| (Feed::buffer(site, Arc::new(found)), &ops[end..])))
 }
 
 /// A pipeline's top-k, and the range that lists its rows in about their order.
@@ -60,8 +66,8 @@ struct Way<'a> {
     member: Var,
     range: OrderedRange,
     top: usize,
-    /// How many operators there are up to the top-k, and with it.
-    ops: usize,
+    /// Those between the scan and the top-k.
+    between: &'a [Op],
 }
 
 impl<'a> Way<'a> {
@@ -123,8 +129,32 @@ impl<'a> Way<'a> {
             member,
             range,
             top: *top,
-            ops: before.len() + 1,
+            between: &before[1..],
         })
+    }
+
+    /// How many entries of the list are expected for each solution, if its order and the patterns have nothing to do with each other.
+    fn entries_per_row(&self, site: &dyn Site, scanned: f64) -> Result<f64> {
+        let tests = self.between.iter().filter_map(|op| match op {
+            Op::Match(Match {
+                order: Order::Pos,
+                places: [Place::Const(p), Place::Const(o), Place::Bound(var)],
+                ..
+            }) => (*var == self.member).then_some([*p, *o]),
+            _ => None,
+        });
+        let tests = Vec::from_iter(tests.take(COUNTED_TESTS_MAX));
+        if tests.is_empty() && self.range.by_value.is_none() {
+            return Ok(1.0);
+        }
+        let all = site.snapshot().estimate(Order::Pso, &self.range.prefix[..1])?;
+        let mut entries =
+            if self.range.by_value.is_some() { (all.entries as f64 / scanned).max(1.0) } else { 1.0 };
+        for prefix in tests {
+            let passing = site.snapshot().estimate(Order::Pos, &prefix)?.entries.max(1);
+            entries *= (all.distinct_next as f64 / passing as f64).max(1.0);
+        }
+        Ok(entries)
     }
 }
 
@@ -190,17 +220,14 @@ impl<'a> Walk<'a> {
         if scanned < site.tuned(SCANNED_ENTRIES_MIN.max(SCANNED_TOPS_MIN * top)) {
             return Ok(None);
         }
-        let listed = match range.by_value {
-            Some(_) => snapshot.estimate(range.order, range.prefix())?.entries as f64,
-            None => scanned,
-        };
-        // If the scan has nothing to do with the order, its ids are spread evenly over the list.
-        let (expected, entries_max) = (top * (listed / scanned).max(1.0), scanned / site.tuned(1.0));
-        if expected > entries_max {
+        let entries_max = scanned / site.tuned(1.0);
+        let expected = top * way.entries_per_row(site, scanned)?;
+        // A list has only the first half of its range.
+        if expected > if range.by_value.is_some() { entries_max } else { entries_max / 2.0 } {
             return Ok(None);
         }
         let Some(Ordered { mut lists, rest }) =
-            snapshot.ordered(*range, OrderBy, scanned as u64 * SEEK_WORK)?
+            snapshot.ordered(*range, OrderBy, scanned as u64 * SEEK_WORK * TAIL_WEIGHT)?
         else {
             return Ok(None);
         };
