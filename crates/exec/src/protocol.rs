@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_model::{AllowedGraphs, Commit, Id, NodeId, Order, ShardChanges, ShardId, TermList};
+use hexad_model::{AllowedGraphs, Commit, Format, Id, NodeId, Order, ShardChanges, ShardId, TermList};
 use hexad_plan::Var;
 use hexad_runtime::{Message, TrafficClass};
 use hexad_scheduler::{Expense, Priority};
@@ -484,6 +484,21 @@ pub(crate) struct FindTerms {
     pub commit: Commit,
     pub priority: Priority,
     pub terms: TermList,
+}
+
+/// As [`FindTerms`], and then as [`Estimate`]. A temporary id in a prefix stands for the term whose position is its counter.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct FindAndCount {
+    pub find: FindTerms,
+    pub prefixes: Vec<(Order, [Id; 3])>,
+}
+
+impl Message for FindAndCount {
+    const NAME: &'static str = "query.FindAndCount";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
+    const CANCELLABLE: bool = true;
+    const SINCE: Format = Format::V17;
+    type Reply = (<FindTerms as Message>::Reply, Vec<(u64, u64)>);
 }
 
 /// Asks for the entries under each prefix, and the distinct values of the next column.

@@ -2,18 +2,26 @@
 
 use crate::{Formula, Graph, Kind, Plan, Program, Select, Slot};
 
-impl Program {
-    /// Whether the query's first triple patterns have the constant as a subject or an object, and it occurs in no other
-    /// way anywhere. It then never becomes a value in a row.
-    pub fn is_anchor(&self, constant: usize) -> bool {
-        let slot = Slot::Const(constant);
-        let mut lowest = &self.select.input;
+impl Plan {
+    /// The part that is evaluated first, and whose rows the operators above it take.
+    pub fn lowest(&self) -> &Self {
+        let mut lowest = self;
         while let Some(input) =
             if let Kind::Aggregate { input, .. } = &lowest.kind { Some(&**input) } else { lowest.row_input() }
         {
             lowest = input;
         }
-        let starts_there = |plan: &Plan| matches!(&plan.kind, Kind::Group(group) if group.members.is_empty() && group.triples.iter().any(|it| it.subject == slot || it.object == slot));
+        lowest
+    }
+}
+
+impl Program {
+    /// Whether the query's first triple patterns have the constant as a subject or an object, and it occurs in no other
+    /// way anywhere. It then never becomes a value in a row.
+    pub fn is_anchor(&self, constant: usize) -> bool {
+        let slot = Slot::Const(constant);
+        let lowest = self.select.input.lowest();
+        let starts_there = |plan: &Plan| matches!(&plan.kind, Kind::Group(group) if group.triples.iter().any(|it| it.subject == slot || it.object == slot));
         let is_listed = [&self.dataset.default, &self.dataset.named]
             .into_iter()
             .flatten()

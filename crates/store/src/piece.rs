@@ -126,6 +126,11 @@ impl DictionaryPiece {
         self.file.name.inventory.expect("a piece of the dictionary has an inventory")
     }
 
+    /// None of its terms reached the shard later.
+    pub fn last_commit(&self) -> Commit {
+        self.inventory().last_commit().max(self.file.name.adopted_at)
+    }
+
     /// When the term at `index` in one of its blocks reached the shard.
     pub fn arrival(&self, block: &TermBlock, index: usize) -> Arrival {
         let commit = match self.file.name.adopted_at {

@@ -214,6 +214,16 @@ impl Snapshot {
         self.terms_within(ids, usize::MAX, out).map(drop)
     }
 
+    /// A commit by which the shard had the terms of `ids`, which it has now. It is the snapshot's own, unless a term may be newer.
+    pub fn known_by(&self, mut ids: impl Iterator<Item = Id>) -> Commit {
+        let view = &*self.0;
+        if ids.any(|id| view.memtables().any(|it| it.terms.term(crate::file::term_key(id)).is_some())) {
+            return view.applied;
+        }
+        let commits = view.runs().dictionary_pieces().map(|piece| piece.last_commit());
+        commits.fold(view.at.max(self.erased_at()), Commit::max).min(view.applied)
+    }
+
     /// Gives `wants_more` the position of each of the `ids` with ever longer starts of its term's encoding, until that
     /// returns false. It passes over terms that are not in this shard's runs, and may stop before the end of a term.
     pub fn read_heads(&self, ids: &[Id], wants_more: impl FnMut(usize, &[u8]) -> bool) -> Result<()> {

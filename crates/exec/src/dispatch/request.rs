@@ -18,8 +18,8 @@ use hexad_runtime::Message;
 
 use crate::physical::{Op, Pipeline};
 use crate::protocol::{
-    Bundle, Call, CallWithTerm, Estimate, EstimateSearch, FindTerms, Header, Intern, Push, RunCell, Source,
-    Target, Task, TermsOf,
+    Bundle, Call, CallWithTerm, Estimate, EstimateSearch, FindAndCount, FindTerms, Header, Intern, Push,
+    RunCell, Source, Target, Task, TermsOf,
 };
 
 /// How often one call may be made.
@@ -199,7 +199,7 @@ macro_rules! repeatable {
 }
 pub(crate) use repeatable;
 
-repeatable!(Estimate, EstimateSearch, FindTerms);
+repeatable!(Estimate, EstimateSearch, FindAndCount, FindTerms);
 
 impl Bundled for Push {
     fn target(&self) -> Option<Target> {

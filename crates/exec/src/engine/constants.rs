@@ -2,22 +2,24 @@
 //!
 //! A stored term keeps its id until it is erased, so ids are cached, and can be fetched before the query has its snapshot.
 //! That saves a short query one of its few round trips. If only the constant that it starts from is missing, that is not
-//! fetched at all, but goes along with the first call as its [`Anchor`].
+//! fetched at all, but goes along with the first call as its [`Anchor`]. Where the planner must choose among several starts,
+//! their counts come with the ids.
 
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
-use hexad_model::{Bands, Commit, Hubs, Id, Inline, Layout, NodeId, Result, Shard, Term};
+use hexad_model::{Bands, Commit, HubState, Hubs, Id, Inline, Layout, NodeId, Order, Result, Shard, Term};
 use hexad_plan::Program;
-use hexad_runtime::{Env, Pool, Reservation};
+use hexad_runtime::{Env, Message, Pool, Reservation};
 use hexad_scheduler::Priority;
 use quick_cache::Weighter;
 use smallvec::SmallVec;
 
 use super::Engine;
-use crate::dispatch::{Anchor, Callee};
-use crate::protocol::FindTerms;
-use crate::worker::Context;
+use crate::dispatch::{Anchor, Callee, Request};
+use crate::planner::Constants;
+use crate::protocol::{FindAndCount, FindTerms};
+use crate::worker::{Context, with_found};
 
 /// The part of the query memory that the cache takes.
 const MEMORY_PARTS: usize = 64;
@@ -121,8 +123,8 @@ impl Engine {
         self.worker.texts.clear();
     }
 
-    /// Brings the ids of the program's constants into the cache, from replicas that have applied `commit`. This only saves time:
-    /// an attempt looks up whatever is missing, and reports any failure.
+    /// Brings the ids of the program's constants into the cache, from replicas that have applied `commit`, and with them the counts
+    /// that its planner will want first. This only saves time: an attempt looks up whatever is missing, and reports any failure.
     pub async fn fetch_constants_ahead(
         &self,
         program: &Program,
@@ -131,26 +133,14 @@ impl Engine {
         priority: Priority,
         replica_of: impl Fn(&Shard) -> Option<NodeId>,
     ) {
-        let (cache, terms, placement) = (&self.constants, &program.constants, &layout.placement);
-        if terms.len() > FETCHED_AHEAD_MAX {
+        if program.constants.len() > FETCHED_AHEAD_MAX {
             return;
         }
-        let is_missing = |(_, term): &(usize, &Term)| {
-            !cache.ids.contains_key(*term) && Inline::id_of(term.as_ref()).is_none()
-        };
-        let unknown: SmallVec<[_; FETCHED_AHEAD_MAX]> = terms.iter().enumerate().filter(is_missing).collect();
-        if unknown.is_empty()
-            || matches!(unknown[..], [(only, _)] if can_go_with_call(program, only, &layout.hubs, &layout.bands))
-        {
-            return;
-        }
-        let mut missing = BTreeMap::<usize, Vec<&Term>>::new();
-        for (_, term) in unknown {
-            missing.entry(placement.index_of(layout.bands.bucket(term.as_ref()))).or_default().push(term);
-        }
-        let fetch = async |(shard, terms): (usize, Vec<&Term>)| {
-            let shard = &placement.shards()[shard];
-            let request = FindTerms {
+        let is_hub = |id| layout.hubs.state(id, commit) != HubState::Plain;
+        let wanted = self.wanted_ahead(program, layout, &is_hub);
+        let fetch = async |(shard, Wanted { terms, prefixes }): (usize, Wanted<'_>)| {
+            let shard = &layout.placement.shards()[shard];
+            let find = FindTerms {
                 shard: shard.id,
                 commit,
                 priority,
@@ -158,19 +148,77 @@ impl Engine {
             };
             let callee =
                 Callee { node: replica_of(shard)?, shard: shard.id, commit, priority, attempt: None };
-            let (ids, known_by) = match callee.node == self.worker.env.node {
-                true => self.worker.env.net.call_in_place(request).await.ok()?,
-                false => self.worker.ask(callee, request).await.ok()?.1,
+            let ((ids, known_by), counts) = match prefixes.is_empty() {
+                true => (self.ask_ahead(callee, find).await?, Vec::new()),
+                false => self.ask_ahead(callee, FindAndCount { find, prefixes: prefixes.clone() }).await?,
             };
-            for (term, id) in terms.into_iter().zip(ids) {
-                id.inspect(|&id| cache.remember(term, id, known_by));
+            for (term, id) in terms.into_iter().zip(&ids) {
+                id.inspect(|&id| self.constants.remember(term, id, known_by));
+            }
+            for ((order, prefix), count) in prefixes.into_iter().zip(counts) {
+                let prefix = with_found(prefix, &ids);
+                // A constant may have turned out to be a hub, of whose triples this shard has only some.
+                if !prefix.iter().any(|&id| id.is_temporary() || is_hub(id)) {
+                    self.planner_caches.statistics.keep((order, prefix), count, 1.0);
+                }
             }
             Some(())
         };
         let mut fetches = Vec::new();
-        for part in missing {
+        for part in wanted {
             fetches.push(fetch(part));
         }
         join_all(fetches).await;
     }
+
+    /// By the index of the shard.
+    fn wanted_ahead<'a>(
+        &self,
+        program: &'a Program,
+        layout: &Layout,
+        is_hub: &(dyn Fn(Id) -> bool + Sync),
+    ) -> BTreeMap<usize, Wanted<'a>> {
+        let mut wanted = BTreeMap::<usize, Wanted<'_>>::new();
+        let id_of = |term: &'a Term| {
+            let known = Inline::id_of(term.as_ref()).or_else(|| Some(self.constants.ids.get(term)?.0));
+            known.unwrap_or_else(|| {
+                let bucket = layout.bands.bucket(term.as_ref());
+                let terms = &mut wanted.entry(layout.placement.index_of(bucket)).or_default().terms;
+                terms.push(term);
+                Id::temporary(term.as_ref().kind(), bucket, terms.len() as u64 - 1)
+            })
+        };
+        let ids: SmallVec<[Id; FETCHED_AHEAD_MAX]> = program.constants.iter().map(id_of).collect();
+        let mut ranges = Constants { ids: &ids, is_hub }.counted_first(program);
+        ranges.retain(|(range, constant)| {
+            layout.format >= FindAndCount::SINCE
+                && range.1.iter().all(|id| id == constant || !id.is_temporary())
+                && !self.planner_caches.statistics.has(range)
+        });
+        let mut unknown = (0..ids.len()).filter(|&index| ids[index].is_temporary());
+        if let (true, Some(only), None) = (ranges.is_empty(), unknown.next(), unknown.next())
+            && can_go_with_call(program, only, &layout.hubs, &layout.bands)
+        {
+            return BTreeMap::new();
+        }
+        for (range, constant) in ranges {
+            wanted.entry(layout.placement.index_of(constant.bucket())).or_default().prefixes.push(range);
+        }
+        wanted
+    }
+
+    async fn ask_ahead<M: Request>(&self, callee: Callee, request: M) -> Option<M::Reply> {
+        match callee.node == self.worker.env.node {
+            true => self.worker.env.net.call_in_place(request).await.ok(),
+            false => Some(self.worker.ask(callee, request).await.ok()?.1),
+        }
+    }
+}
+
+/// What one shard is asked ahead of an attempt.
+#[derive(Default)]
+struct Wanted<'a> {
+    terms: Vec<&'a Term>,
+    /// As in [`FindAndCount`].
+    prefixes: Vec<(Order, [Id; 3])>,
 }

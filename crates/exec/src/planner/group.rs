@@ -79,12 +79,10 @@ impl Planner<'_> {
         has_input: bool,
     ) -> Result<Vec<Atom>> {
         let filtered = group.filters.iter().flat_map(Expr::columns).chain(ranked_by).collect();
-        let mut atoms = self
-            .statistics()
-            .triple_atoms(&group.triples, &filtered, has_input || !members.is_empty())
-            .await?;
+        let statistics = self.statistics().of_group(group, has_input);
+        let mut atoms = statistics.triple_atoms(&group.triples, &filtered).await?;
         for member in members {
-            atoms.push(self.statistics().member_atom(member, &filtered).await?);
+            atoms.push(statistics.member_atom(member, &filtered).await?);
         }
         defer_graphs_that_are_named(&mut atoms, members);
         let texts: VarSet =

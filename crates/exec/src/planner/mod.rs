@@ -36,6 +36,7 @@ mod search;
 mod service;
 mod stage;
 mod star;
+mod starts;
 mod statistics;
 mod summary;
 mod test_here;
@@ -54,6 +55,7 @@ use hexad_runtime::Memory;
 pub use self::explain::StagesSoFar;
 use self::explain::Trace;
 use self::fragment::{Fragment, Location, RequiredProperties};
+pub(crate) use self::starts::Constants;
 use crate::budget::Grant;
 use crate::dispatch::{Dispatch, Resources, ShardLayout};
 use crate::operator::Site;
@@ -62,7 +64,7 @@ use crate::rows::Buffer;
 
 /// What a node remembers from one query to the next: statistics and hints, never results.
 pub(crate) struct Caches {
-    statistics: statistics::Cache,
+    pub statistics: statistics::Cache,
     hints: closure::Hints,
 }
 
@@ -193,6 +195,7 @@ impl<'a> Planner<'a> {
             cache: &self.caches.statistics,
             must_guess: self.must_guess(),
             constants: &self.constants,
+            has_rivals: true,
         }
     }
 

@@ -2,8 +2,8 @@
 //!
 //! Hashing makes every shard a fair sample of the whole. So a predicate's counts are read from the nearest
 //! shard's indexes and scaled up, and nothing has to be gathered or kept current. With bands they come from the
-//! [census](crate::dispatch::census). The count for a constant is on one shard only. It costs a round trip, and is fetched only
-//! if there is a choice of where to start.
+//! [census](crate::dispatch::census). The count for a constant is on one shard only. It is fetched only
+//! if there is a choice of [where to start](super::starts).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,21 +11,23 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use hexad_model::{HubState, Id, Order, Result};
 use hexad_plan::order::{self, Access, Atom, Column, Site};
-use hexad_plan::{Kind, Plan, Slot, Triple, VarSet};
+use hexad_plan::{Group, Kind, Plan, Slot, Triple, VarSet};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use super::guesses;
 use super::star::centres_of_union;
+use super::starts::Constants;
 use crate::dispatch::census::Question;
 use crate::dispatch::{Estimator, Resources, ShardLayout};
 use crate::physical::ShardIndex;
 
 const KEEP: Duration = Duration::from_secs(10);
 const KEPT_MAX: usize = 4_096;
-/// A smaller count could be out by a large factor after one write, and is not kept.
+/// A smaller count could be out by a large factor after one write, so it is kept only for about as long as one query plans.
 const KEPT_ENTRIES_MIN: f64 = 256.0;
+const KEEP_SMALL: Duration = Duration::from_millis(200);
 /// For a plan that had better not be evaluated without keys.
 const UNKNOWN_ROWS: f64 = 1e12;
 /// Finding this many rows costs less than the stages for a few graphs.
@@ -36,17 +38,41 @@ const WEIGHED_HUBS_MAX: usize = 32;
 const CLOSURE_REACH: f64 = 10.0;
 
 /// An ordering, and a prefix in it that is padded with [`Id::UNBOUND`].
-pub(super) type Range = (Order, [Id; 3]);
+pub(crate) type Range = (Order, [Id; 3]);
 
 #[derive(Debug, Clone, Copy)]
-pub(super) struct Count {
+pub(crate) struct Count {
     pub entries: f64,
     /// Of the column after the prefix.
     pub distinct: f64,
 }
 
 #[derive(Default)]
-pub(super) struct Cache(Mutex<FxHashMap<Range, (Count, Instant)>>);
+pub(crate) struct Cache(Mutex<FxHashMap<Range, (Count, Instant)>>);
+
+impl Cache {
+    fn get(&self, range: &Range, now: Instant) -> Option<Count> {
+        self.0.lock().get(range).filter(|(_, until)| now < *until).map(|(count, _)| *count)
+    }
+
+    pub fn has(&self, range: &Range) -> bool {
+        self.get(range, Instant::now()).is_some()
+    }
+
+    /// Keeps what a shard has said of a range: all of it, or one part in `scale`.
+    pub fn keep(&self, range: Range, (entries, distinct): (u64, u64), scale: f64) -> Count {
+        let [entries, distinct] = [entries, distinct].map(|count| (count as f64 * scale).max(1.0));
+        let (count, now, mut counts) = (Count { entries, distinct }, Instant::now(), self.0.lock());
+        if counts.len() >= KEPT_MAX {
+            counts.retain(|_, (_, until)| now < *until);
+            if counts.len() >= KEPT_MAX / 2 {
+                counts.clear();
+            }
+        }
+        counts.insert(range, (count, now + if entries >= KEPT_ENTRIES_MIN { KEEP } else { KEEP_SMALL }));
+        count
+    }
+}
 
 /// The ranges that describe one pattern.
 struct Ranges {
@@ -67,6 +93,8 @@ pub(super) struct Statistics<'a> {
     pub must_guess: bool,
     /// The ids of the query's constants.
     pub constants: &'a [Id],
+    /// Whether the patterns that it is asked about have a rival as the place to start.
+    pub has_rivals: bool,
 }
 
 impl Statistics<'_> {
@@ -74,40 +102,25 @@ impl Statistics<'_> {
         !self.must_guess && self.layout.hubs.state(id, self.layout.commit) != HubState::Plain
     }
 
+    /// For the patterns and members of `group`.
+    pub(super) fn of_group(self, group: &Group, has_input: bool) -> Self {
+        let constants = Constants { ids: self.constants, is_hub: &|id| self.is_hub(id) };
+        Self { has_rivals: has_input || constants.rival_starts(group).is_some(), ..self }
+    }
+
     fn ranges(&self, triple: &Triple) -> Ranges {
-        let id = |slot| if let Slot::Const(constant) = slot { self.constants[constant] } else { Id::UNBOUND };
-        let ([s, p, o], none) = ([triple.subject, triple.predicate, triple.object].map(id), Id::UNBOUND);
-        let home = |id| Some(self.layout.home(id));
-        let own = match (s.is_bound(), p.is_bound(), o.is_bound()) {
-            (true, true, _) => Some(((Order::Pso, [p, s, o]), home(s))),
-            (true, false, _) => Some(((Order::Sop, [s, o, none]), home(s))),
-            (false, true, true) => Some(((Order::Pos, [p, o, none]), home(o).filter(|_| !self.is_hub(o)))),
-            (false, false, true) => {
-                Some(((Order::Ops, [o, none, none]), home(o).filter(|_| !self.is_hub(o))))
-            }
-            (false, _, false) => None,
-        };
+        let constants = Constants { ids: self.constants, is_hub: &|id| self.is_hub(id) };
+        let own = constants.start(triple).map(|it| (it.range, it.constant.map(|id| self.layout.home(id))));
+        let (p, none) = (constants.id(triple.predicate), Id::UNBOUND);
         let (by_subject, by_object) =
             if p.is_bound() { (Order::Pso, Order::Pos) } else { (Order::Spo, Order::Osp) };
         Ranges { by_subject: (by_subject, [p, none, none]), by_object: (by_object, [p, none, none]), own }
     }
 
-    /// `has_rivals` says whether the group could also start from something other than these patterns.
-    pub(super) async fn triple_atoms(
-        &self,
-        triples: &[Triple],
-        filtered: &VarSet,
-        has_rivals: bool,
-    ) -> Result<Vec<Atom>> {
+    pub(super) async fn triple_atoms(&self, triples: &[Triple], filtered: &VarSet) -> Result<Vec<Atom>> {
         self.resources.checkpoint().await?;
         let mut ranges: Vec<Ranges> = triples.iter().map(|triple| self.ranges(triple)).collect();
-        let anchored =
-            triples.iter().zip(&ranges).filter(|(_, ranges)| matches!(ranges.own, Some((_, Some(_)))));
-        let mut anchors = anchored
-            .map(|(triple, _)| if triple.subject.var().is_none() { triple.subject } else { triple.object });
-        let first = anchors.next();
-        let has_choice = has_rivals || anchors.any(|anchor| Some(anchor) != first);
-
+        let has_choice = self.has_rivals;
         if has_choice {
             for ranges in &mut ranges {
                 if let Some(((_, prefix), _)) = &mut ranges.own
@@ -205,7 +218,7 @@ impl Statistics<'_> {
         if self.must_guess {
             return Ok(wanted.into_iter().map(|(range, _)| (range, guesses::count(range))).collect());
         }
-        let (cache, now) = (&self.cache.0, Instant::now());
+        let now = Instant::now();
         let (mut counts, mut asked) =
             (FxHashMap::default(), BTreeMap::<ShardIndex, Vec<(Range, f64)>>::new());
         counts.reserve(wanted.len());
@@ -222,8 +235,8 @@ impl Statistics<'_> {
         }
         let sample_scale = 1.0 / self.layout.share(self.layout.near_shard);
         for (range, home) in wanted {
-            match cache.lock().get(&range).filter(|(_, read_at)| now < *read_at + KEEP) {
-                Some((count, _)) => drop(counts.insert(range, *count)),
+            match self.cache.get(&range, now) {
+                Some(count) => drop(counts.insert(range, count)),
                 None => asked
                     .entry(home.unwrap_or(self.layout.near_shard))
                     .or_default()
@@ -243,19 +256,8 @@ impl Statistics<'_> {
             return Ok(counts);
         }
         for (shard, estimates) in self.estimator.estimate(calls).await? {
-            let mut cache = cache.lock();
-            for (&(range, scale), (entries, distinct)) in asked[&shard].iter().zip(estimates) {
-                let count = Count {
-                    entries: (entries as f64 * scale).max(1.0),
-                    distinct: (distinct as f64 * scale).max(1.0),
-                };
-                counts.insert(range, count);
-                if cache.len() >= KEPT_MAX {
-                    cache.clear();
-                }
-                if count.entries >= KEPT_ENTRIES_MIN {
-                    cache.insert(range, (count, now));
-                }
+            for (&(range, scale), estimate) in asked[&shard].iter().zip(estimates) {
+                counts.insert(range, self.cache.keep(range, estimate, scale));
             }
         }
         Ok(counts)
@@ -296,7 +298,7 @@ impl Statistics<'_> {
         let only_rows = |rows| Atom::given(rows, &[]);
         Ok(match &plan.kind {
             Kind::Group(group) => {
-                let mut atoms = self.triple_atoms(&group.triples, &VarSet::default(), true).await?;
+                let mut atoms = self.triple_atoms(&group.triples, &VarSet::default()).await?;
                 for member in &group.members {
                     atoms.push(self.estimate(member).await?);
                 }

@@ -5,12 +5,14 @@
 
 use std::sync::Arc;
 
-use hexad_model::{Commit, Error, Id, Result, TermList};
+use hexad_model::{Error, Id, Order, Result, TermList};
+use hexad_runtime::Message;
 use hexad_scheduler::Job;
 use hexad_store::Snapshot;
 
 use super::{Tidy, Worker};
-use crate::protocol::{FindTerms, Intern, Interned, Target, TermsOf, WithEpoch};
+use crate::operator;
+use crate::protocol::{FindAndCount, Intern, Interned, Target, TermsOf, WithEpoch};
 
 /// Computed terms stay in memory up to this size, however short it is.
 const SPILL_BYTES_MIN: f64 = 262_144.0;
@@ -49,11 +51,30 @@ pub(super) async fn intern(worker: Arc<Worker>, request: Intern) -> Result<WithE
     Ok((Interned { ids, known_by }, Some(epoch)))
 }
 
-pub(super) async fn find_terms(worker: Arc<Worker>, request: FindTerms) -> Result<(Vec<Option<Id>>, Commit)> {
-    let snapshot = worker.host.snapshot(request.shard, request.commit).await?;
-    let ids = snapshot.ids_of(&request.terms, &worker.host.bands());
-    let ids = ids.map_err(|error| worker.blame_disk(request.shard, error))?;
-    Ok((ids, snapshot.applied()))
+pub(super) async fn find_and_count(
+    worker: Arc<Worker>,
+    FindAndCount { find, prefixes }: FindAndCount,
+) -> Result<<FindAndCount as Message>::Reply> {
+    let snapshot = worker.host.snapshot(find.shard, find.commit).await?;
+    let read = || {
+        let ids = snapshot.ids_of(&find.terms, &worker.host.bands())?;
+        let count = |&(order, prefix): &(Order, [Id; 3])| {
+            let prefix = Vec::from_iter(with_found(prefix, &ids).into_iter().filter(|id| id.is_bound()));
+            operator::estimate(&snapshot, order, &prefix, None).map(|it| (it.entries, it.distinct_next))
+        };
+        let counts = prefixes.iter().map(count).collect::<Result<_>>()?;
+        // With a later commit than it has to, the query that asks could not use the ids.
+        let known_by = snapshot.known_by(ids.iter().flatten().copied());
+        Ok(((ids, known_by), counts))
+    };
+    read().map_err(|error| worker.blame_disk(find.shard, error))
+}
+
+/// A prefix of a [`FindAndCount`], with the `ids` that were found.
+pub(crate) fn with_found(prefix: [Id; 3], ids: &[Option<Id>]) -> [Id; 3] {
+    prefix.map(|id| {
+        ids.get(id.counter() as usize).filter(|_| id.is_temporary()).and_then(|it| *it).unwrap_or(id)
+    })
 }
 
 pub(super) async fn terms_of(worker: Arc<Worker>, request: TermsOf) -> Result<WithEpoch<Option<TermList>>> {
@@ -103,7 +124,7 @@ mod tests {
     use std::time::Duration;
 
     use futures::future::BoxFuture;
-    use hexad_model::{BUCKETS, Bands, Bucket, Layout, ShardChanges, ShardId, Term};
+    use hexad_model::{BUCKETS, Bands, Bucket, Commit, Layout, ShardChanges, ShardId, Term};
     use hexad_runtime::sim;
     use hexad_scheduler::{Class, Job, Peers, Scheduler};
     use hexad_store::{Cache, ShardStore};

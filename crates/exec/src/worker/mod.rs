@@ -30,6 +30,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
+use futures::TryFutureExt;
 use futures::future::BoxFuture;
 use hexad_model::{Bands, Cause, Commit, Error, Id, Layout, Result, ShardId};
 use hexad_runtime::{Env, Message};
@@ -42,6 +43,7 @@ use tokio::sync::Semaphore;
 pub(crate) use self::address::Addressed;
 use self::attempts::{Attempts, Tidy};
 pub(crate) use self::context::Context;
+pub(crate) use self::dictionary::with_found;
 pub(crate) use self::edge_copies::{EdgeCopy, EdgeSet, FetchEdges, OfferEdges, SHARED_EDGES_MAX};
 pub(crate) use self::head::hand_out;
 pub(crate) use self::inbox::AttemptState;
@@ -54,8 +56,9 @@ use self::texts::TextCache;
 use crate::budget::{Budget, Grant, Limits, SMALL_BYTES};
 use crate::operator::{Federation, Verdicts};
 use crate::protocol::{
-    AttemptId, Call, CallWithTerm, Copied, Estimate, EstimateSearch, FetchSlice, FindTerms, Finish, Free,
-    Intern, IsRunning, Push, Report, ReportStall, RunCell, RunTask, STATE_EPOCH_BITS, Target, TermsOf,
+    AttemptId, Call, CallWithTerm, Copied, Estimate, EstimateSearch, FetchSlice, FindAndCount, FindTerms,
+    Finish, Free, Intern, IsRunning, Push, Report, ReportStall, RunCell, RunTask, STATE_EPOCH_BITS, Target,
+    TermsOf,
 };
 
 /// What the worker needs from the node around it.
@@ -165,8 +168,12 @@ impl Worker {
                 work.await
             }
         });
-        worker.serve(|worker, call: FindTerms| {
-            worker.clone().run_call(call.priority, dictionary::find_terms(worker, call))
+        let find_and_count = |worker: Arc<Self>, call: FindAndCount| {
+            worker.clone().run_call(call.find.priority, dictionary::find_and_count(worker, call))
+        };
+        worker.serve(find_and_count);
+        worker.serve(move |worker, find: FindTerms| {
+            find_and_count(worker, FindAndCount { find, prefixes: Vec::new() }).map_ok(|(found, _)| found)
         });
         worker.serve(|worker, call: Estimate| {
             worker.clone().run_call(call.target.priority, task::estimate(worker, call))
