@@ -28,6 +28,8 @@ const ENTRY_OVERHEAD_BYTES: usize = 96;
 const FETCHED_AHEAD_MAX: usize = 16;
 /// A longer query is not searched for the uses of a constant. It has little to gain from one call less.
 const ANCHORED_QUERY_BYTES_MAX: usize = 16 << 10;
+/// The text of a longer query's constants is not held twice.
+const LISTED_BYTES_MAX: usize = 64 << 10;
 
 /// The ids of stored terms, each with a commit by which every replica knows it.
 pub(super) struct Cache {
@@ -103,6 +105,15 @@ impl Cache {
         if id.is_stored() && !self.ids.contains_key(term) {
             self.ids.insert(term.clone(), (id, known_by));
         }
+    }
+}
+
+/// The values of a long list may well be in the answer, and their shards need not be asked for what the query has spelled out.
+pub(super) fn keep_listed_text(context: &Context, program: &Program, ids: &[Id]) {
+    if ids.len() > FETCHED_AHEAD_MAX && program.text_bytes <= LISTED_BYTES_MAX {
+        let stored = ids.iter().zip(&program.constants).filter(|(id, _)| id.is_stored());
+        let terms = stored.clone().map(|(_, term)| term.as_ref()).collect();
+        context.brought_text.lock().add(stored.map(|(id, _)| *id).collect(), terms);
     }
 }
 

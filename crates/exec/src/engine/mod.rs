@@ -83,6 +83,7 @@ impl Engine {
         }
         let overlay = overlay.map_or_else(Vec::new, |overlay| overlay.slices(&layout, commit));
         let (constants, anchor) = self.constants.resolve(&context, program, &layout).await?;
+        constants::keep_listed_text(&context, program, &constants);
         let query = Query {
             program,
             constants,

@@ -1,4 +1,4 @@
-//! The text that the last calls of an attempt bring along with their rows.
+//! The text that the last calls of an attempt bring along with their rows, and that of the values which its query lists.
 //!
 //! It is not put into the node's cache, which could drop it before it is used. The next such call would bring it again anyway.
 
@@ -13,11 +13,12 @@ use crate::operator::Site;
 use crate::physical::ENTRY;
 use crate::rows::Batch;
 
-/// The most terms and text that a task sends unasked. They are not reserved, and the entry node may have them already.
-const TERMS_MAX: usize = 64;
-const TEXT_BYTES_MAX: usize = 4 << 10;
-/// Of more cells than this, it does not even look which terms they have.
-const CELLS_MAX: usize = 16 * TERMS_MAX;
+/// A task sends its shard's part of so much text unasked, within bounds. It is not reserved, and the entry node may have it already.
+const STAGE_BYTES_MAX: usize = 1 << 20;
+const TASK_BYTES_MAX: (usize, usize) = (4 << 10, 32 << 10);
+const TERM_BYTES_USUAL: usize = 48;
+/// Of more cells than this for each term that it may send, it does not even look which terms they have.
+const CELLS_PER_TERM_MAX: usize = 16;
 /// An entry of a table that may just have doubled.
 const ENTRY_BYTES: usize = 40;
 
@@ -55,21 +56,23 @@ pub(super) fn text_to_bring(
     rows: &Batch,
     columns: &[Var],
 ) -> Result<Option<(Vec<Id>, TermList)>> {
+    let bytes_max = (STAGE_BYTES_MAX / context.shards()).clamp(TASK_BYTES_MAX.0, TASK_BYTES_MAX.1);
+    let (terms_max, cells) = (bytes_max / TERM_BYTES_USUAL, rows.len * columns.len());
     // The text is cached as it is read, so it must not come from uncommitted changes.
-    if rows.len * columns.len() > CELLS_MAX || context.header.id.overlay.is_some() {
+    if cells == 0 || cells > terms_max * CELLS_PER_TERM_MAX || context.header.id.overlay.is_some() {
         return Ok(None);
     }
-    let mut ids = Vec::with_capacity(rows.len * columns.len());
+    let mut ids = Vec::with_capacity(cells);
     ids.extend(columns.iter().filter_map(|&var| rows.get(var)).flatten().filter(|id| id.is_stored()));
     ids.sort_unstable();
     ids.dedup();
-    let others: SmallVec<[Id; TERMS_MAX]> =
+    let others: SmallVec<[Id; 64]> =
         ids.extract_if(.., |id| context.router.home(*id) != context.shard).collect();
-    if ids.len() > TERMS_MAX {
+    if ids.len() > terms_max {
         return Ok(None);
     }
     let (texts, mut terms) = (&context.worker.texts, TermList::default());
-    match texts.read_through(context.snapshot(), &ids, TEXT_BYTES_MAX, &mut terms) {
+    match texts.read_through(context.snapshot(), &ids, bytes_max, &mut terms) {
         Ok(true) => {}
         // A restarted replica may lack a term that is newer than the snapshot. The fetch that follows deals with that.
         Ok(false) | Err(Error::Internal(_)) => return Ok(None),
@@ -78,9 +81,7 @@ pub(super) fn text_to_bring(
     if !context.is_here(ENTRY) {
         let mut cache = texts.search(others.len(), 1);
         ids.extend(
-            others
-                .into_iter()
-                .filter(|&id| terms.size_bytes() < TEXT_BYTES_MAX && cache.append(id, &mut terms)),
+            others.into_iter().filter(|&id| terms.size_bytes() < bytes_max && cache.append(id, &mut terms)),
         );
     }
     Ok((!ids.is_empty()).then_some((ids, terms)))

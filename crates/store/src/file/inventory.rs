@@ -56,10 +56,6 @@ impl Inventory {
         }
     }
 
-    pub fn last_commit(&self) -> Commit {
-        self.last.commit
-    }
-
     /// Whether the shard's term of this arrival is in the run.
     pub fn contains(&self, arrival: Arrival) -> bool {
         (self.first..=self.last).contains(&arrival)
