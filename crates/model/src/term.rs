@@ -209,6 +209,14 @@ impl TermList {
         self.end_term();
     }
 
+    /// Adds the term whose encoding is these two texts together.
+    #[inline]
+    pub fn push_halves(&mut self, [first, second]: [&str; 2]) {
+        self.text.push_str(first);
+        self.text.push_str(second);
+        self.end_term();
+    }
+
     pub fn append(&mut self, other: Self) {
         if self.is_empty() {
             *self = other;

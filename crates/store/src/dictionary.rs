@@ -13,6 +13,7 @@ use hexad_model::{BUCKETS, Bucket, Error, Id, Result, TermList, TermRef};
 use smallvec::SmallVec;
 
 use crate::codec::{HEAD_BYTES, Symbols, TermBlock, Text};
+use crate::derived::IriSlots;
 use crate::entry;
 use crate::file::{
     GROUP_BLOCKS, Sweep, Table, bucket_of_hash_key, bucket_of_term_key, hash_key, id_of_hash_entry, term_key,
@@ -100,6 +101,34 @@ pub(crate) fn sorted_term_keys(ids: &[Id]) -> Vec<Wanted> {
 
 /// False, with only some terms appended, if they would take more than `max_bytes`.
 pub(crate) fn terms_of(view: &View, ids: &[Id], max_bytes: usize, out: &mut TermList) -> Result<bool> {
+    let Some(iris) = IriSlots::for_ids(view, ids)? else { return terms_in_layers(view, ids, max_bytes, out) };
+    let (slots, mut other_ids, mut text_bytes) = (iris.gather(ids), Vec::new(), 0);
+    for (id, slot) in ids.iter().zip(&slots) {
+        match slot.is_empty() {
+            true => other_ids.push(*id),
+            false => text_bytes += iris.text(slot).map(str::len).iter().sum::<usize>(),
+        }
+    }
+    let bytes = text_bytes + (ids.len() - other_ids.len()) * size_of::<u32>();
+    let mut others = TermList::default();
+    if bytes > max_bytes
+        || !other_ids.is_empty() && !terms_in_layers(view, &other_ids, max_bytes - bytes, &mut others)?
+    {
+        return Ok(false);
+    }
+    out.reserve(ids.len(), text_bytes + others.size_bytes());
+    let mut others = others.iter();
+    for slot in &slots {
+        match slot.is_empty() {
+            true => out.push(others.next().expect("each has been read")),
+            false => out.push_halves(iris.text(slot)),
+        }
+    }
+    Ok(true)
+}
+
+/// As [`terms_of`], without slots.
+fn terms_in_layers(view: &View, ids: &[Id], max_bytes: usize, out: &mut TermList) -> Result<bool> {
     let mut missing = sorted_term_keys(ids);
     // The terms in the order of the runs, and where each id's is. No term is empty.
     let (mut text, mut places) = (Text::default(), vec![0..0; ids.len()]);
@@ -144,8 +173,20 @@ pub(crate) fn read_heads(
     ids: &[Id],
     mut wants_more: impl FnMut(usize, &[u8]) -> bool,
 ) -> Result<()> {
-    let (mut missing, mut is_found, mut head) =
-        (sorted_term_keys(ids), vec![false; ids.len()], [0; HEAD_BYTES + 8]);
+    let (mut is_found, mut head) = (vec![false; ids.len()], [0; HEAD_BYTES + 8]);
+    if let Some(iris) = IriSlots::for_ids(view, ids)? {
+        for (position, slot) in iris.gather(ids).iter().enumerate().filter(|(_, slot)| !slot.is_empty()) {
+            let [stem, tail] = iris.text(slot).map(str::as_bytes);
+            head[..stem.len()].copy_from_slice(stem);
+            head[stem.len()..][..tail.len()].copy_from_slice(tail);
+            is_found[position] = true;
+            wants_more(position, &head[..stem.len() + tail.len()]);
+        }
+        if !is_found.contains(&false) {
+            return Ok(());
+        }
+    }
+    let mut missing = sorted_term_keys(ids);
     missing.retain(|&(_, position)| ids[position].is_stored());
     for run in &view.runs().dictionaries {
         missing.retain(|(_, position)| !is_found[*position]);

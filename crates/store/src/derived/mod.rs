@@ -11,6 +11,7 @@
 //! Work is counted in the time that it takes to read one entry in passing, some five nanoseconds.
 
 mod classes;
+mod iris;
 mod lists;
 mod ordered;
 mod shelf;
@@ -24,6 +25,7 @@ use hexad_model::{Commit, Id, Order, Result};
 use hexad_runtime::Reservation;
 
 pub use self::classes::{Class, Unsettled};
+pub(crate) use self::iris::IriSlots;
 pub(crate) use self::lists::{Lists, lists_for};
 pub use self::ordered::{Collation, MemberKey, Ordered, OrderedList, OrderedRange};
 pub(crate) use self::shelf::{Room, Shelf};

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use hexad_model::{GraphTarget, Id, Inline, Order, Quad, ShardChanges, ShardId, Side, TermKind};
+use hexad_model::{
+    Erasure, Format, GraphTarget, Id, Inline, Order, Quad, ShardChanges, ShardId, Side, Term, TermKind,
+    TermList,
+};
 use hexad_runtime::{Env, Pool, sim};
 use hexad_store::{Cache, Class, Domain, Matches, ShardStore, Snapshot};
 use rand::rngs::StdRng;
@@ -240,5 +243,97 @@ fn structures_keep_to_their_budget_and_the_most_useful_stay() {
             assert!(cache.derived_bytes() <= budget);
         }
         assert!(!needs_blocks(fitting + 1));
+    });
+}
+
+/// Most IRIs fit their slots. The others are too short, too long, cut within a character, or have a stem of their own.
+fn mixed_terms(numbers: std::ops::Range<u64>) -> ShardChanges {
+    let mut changes = ShardChanges::default();
+    for number in numbers {
+        let term = match number % 16 {
+            0 => Term::iri(&format!("x:{number}")),
+            1 => Term::iri(&format!("http://example.org/{}/{number}", "long".repeat(30))),
+            2 => Term::iri(&format!("http://example.org/é{number:013}")),
+            3 => Term::iri(&format!("http://example.org/{number}/has/a/stem/of/its/own")),
+            4..8 => Term::typed(&format!("literal number {number}"), "x:type"),
+            _ => Term::iri(&format!("http://example.org/{}/ü{number:06}", number % 3)),
+        };
+        let bucket = SHARD.start + (number % 31) as u16;
+        changes.term_ids.push(Id::stored(term.as_ref().kind(), bucket, 500 + number / 31));
+        changes.terms.push(term.as_ref());
+    }
+    changes
+}
+
+#[test]
+fn slots_give_the_text_of_iris_without_their_blocks_and_forget_what_is_erased() {
+    sim::run(0, async |world| {
+        let env = world.start(1);
+        env.disk.format().raise(Format::NEWEST);
+        let cache = Cache::new(&env.memory);
+        let (store, mut all) = (ShardStore::open(&env, "shard", SHARD, &cache).unwrap(), BTreeMap::new());
+        for (commit, numbers) in (1..).zip([0..60_000, 60_000..120_000, 120_000..120_500, 120_500..121_000]) {
+            let changes = mixed_terms(numbers);
+            store.apply(commit, &changes).unwrap();
+            all.extend(changes.term_ids.iter().copied().zip(changes.terms.iter().map(|it| it.to_owned())));
+            if commit < 4 {
+                store.flush().unwrap();
+            }
+        }
+        let check = |all: &BTreeMap<Id, Term>| {
+            let (snapshot, mut terms) = (store.snapshot(store.applied()).unwrap(), TermList::default());
+            let ids = Vec::from_iter(all.keys().rev().copied());
+            snapshot.terms_of(&ids, &mut terms).unwrap();
+            assert!(terms.iter().eq(all.values().rev().map(Term::as_ref)));
+            for (bytes, fits) in [(terms.size_bytes(), true), (terms.size_bytes() - 1, false)] {
+                assert_eq!(snapshot.terms_within(&ids, bytes, &mut TermList::default()), Ok(fits));
+            }
+            let mut has_head = vec![false; ids.len()];
+            let note = |position: usize, head: &[u8]| {
+                has_head[position] = true;
+                assert!(terms.get(position).encoded().as_bytes().starts_with(head));
+                true
+            };
+            snapshot.read_heads(&ids, note).unwrap();
+            assert!(has_head.iter().filter(|has| !**has).count() <= 500);
+        };
+        let fits = |(id, term): &(&Id, &Term)| id.counter() < 3_000 && term.as_ref().encoded().contains('ü');
+        let fitting = Vec::from_iter(all.iter().filter(fits).map(|(id, _)| *id));
+        let read = |ids: &[Id]| store.snapshot(4).unwrap().terms_of(ids, &mut TermList::default()).unwrap();
+        (0..500).for_each(|_| read(&fitting[..100]));
+        assert_eq!((cache.derived_bytes(), store.review_derived().unwrap()), (0, 1));
+        assert!(cache.derived_bytes() < 18 * 121_000, "{}", cache.derived_bytes());
+        let misses = cache.misses();
+        read(&fitting);
+        assert_eq!(cache.misses(), misses);
+        check(&all);
+
+        let erased = fitting[..100].to_vec();
+        store.erase(5, &Erasure { ids: erased.clone(), floor: 4, tagged: Vec::new(), horizon: 4 }).unwrap();
+        all.retain(|id, _| !erased.contains(id));
+        for _ in 0..2 {
+            let snapshot = store.snapshot(5).unwrap();
+            assert!(erased.iter().all(|id| snapshot.terms_of(&[*id], &mut TermList::default()).is_err()));
+            check(&all);
+            assert_eq!(store.review_derived().unwrap(), 1);
+        }
+    });
+}
+
+#[test]
+fn a_term_is_known_by_the_snapshot_unless_it_may_be_newer() {
+    sim::run(0, async |world| {
+        let env = world.start(1);
+        let store = ShardStore::open(&env, "shard", SHARD, &Cache::new(&env.memory)).unwrap();
+        let ids = [1, 2, 3, 4].map(|commit| {
+            let changes = mixed_terms(commit..commit + 1);
+            store.apply(commit, &changes).unwrap();
+            if commit == 2 {
+                store.flush().unwrap();
+            }
+            changes.term_ids[0]
+        });
+        let known_by = |at, id| store.snapshot(at).unwrap().known_by([id].into_iter());
+        assert_eq!([known_by(3, ids[0]), known_by(1, ids[1]), known_by(3, ids[3])], [3, 2, 4]);
     });
 }
