@@ -41,6 +41,7 @@ mod worker;
 
 pub use budget::Limits;
 pub use cells::CellNodes;
+pub use dispatch::Stake;
 pub use engine::{AnswerSink, Attempt, Engine, Explain, Outcome};
 pub use operator::{Federation, TagCase};
 pub use planner::StagesSoFar;

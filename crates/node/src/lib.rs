@@ -50,7 +50,7 @@ pub use membership::{Bootstrap, Founding, Identity, Recovery, Upgrade, UpgradeCo
 pub use node::Node;
 pub use placement::{PlacementOrder, choose_voters, initial_placement, is_vote_stuck};
 pub use purge::Surroundings;
-pub use query::{Answer, QueryRequest, ReadScope, SnapshotChoice};
+pub use query::{Answer, Confirmation, QueryRequest, ReadScope, SnapshotChoice};
 pub use replicas::Replicas;
 pub use status::{NodeState, NodeStatus, ReplicaState, ReplicaStatus};
 pub use update::{

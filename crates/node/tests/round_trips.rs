@@ -73,6 +73,32 @@ fn rival_starts_are_counted_with_their_ids() {
 }
 
 #[test]
+fn a_wrong_guess_of_the_snapshot_still_fetches_the_text() {
+    sim::run(1, async |world| {
+        let cluster = cluster(&world).await;
+        let (node, leader) = (cluster.node(ENTRY), cluster.leader().unwrap());
+        let pattern = |it| format!("<x:s{it}> <x:p> ?m");
+        round_trips(&world, &cluster, (0..1).map(pattern), (0, 1)).await;
+        // The node hears of no commit before it asks.
+        let write = async |it| {
+            world.pause(ENTRY);
+            cluster.insert(leader, &[[&format!("<x:new{it}"), "<x:new", "<x:new"]]).await.unwrap();
+            sleep(10 * ONE_WAY).await;
+            world.resume(ENTRY);
+        };
+        let mut most = Duration::ZERO;
+        for subject in 1..SUBJECTS {
+            write(subject).await;
+            let began = Instant::now();
+            assert_eq!(count_rows(&node, &pattern(subject)).await, 1);
+            most = most.max(began.elapsed());
+        }
+        // One for the snapshot, and one for the stage.
+        assert_eq!(most.div_duration_f64(2 * ONE_WAY) as u32, 2);
+    });
+}
+
+#[test]
 fn the_last_tasks_bring_the_text_of_hundreds_of_rows() {
     sim::run(1, async |world| {
         let pattern = |it| format!("<x:set{it}> <x:has> ?e . ?e <x:is> ?x");

@@ -8,22 +8,26 @@
 //! remembers, even to the request for a `<script>`.
 
 use std::borrow::Cow;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, header};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use futures::FutureExt;
+use futures::future::try_join;
 use hexad_log::{ReadPoint, Warrant};
-use hexad_model::{Error, GraphRights, Layout, Role, Token};
-use hexad_node::despite_overload;
+use hexad_model::{Commit, Error, GraphRights, Layout, Role, Token};
 use hexad_node::load::{Call, GetHistory, GetLayout, confined};
+use hexad_node::{Confirmation, despite_overload};
+use tokio::sync::SetOnce;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::admin::tokens;
 use crate::connections::Connection;
 use crate::parameters::{Parameters, header_text};
-use crate::{Problem, Server, Settings, hosts, oidc, origins};
+use crate::{Problem, Server, Settings, hosts, idempotency, oidc, origins, routes};
 
 /// What an operator or a loader asks during an outage. None of it reads or changes data.
 const PATHS_WITHOUT_LOG: [&str; 6] =
@@ -48,7 +52,7 @@ pub struct Client {
     is_foreign_page: bool,
     /// Whether it has no token, and reached us by a name that [may be a stranger's](hosts).
     may_be_rebound: bool,
-    confirmation: Option<Confirmation>,
+    pub check: Option<Check>,
     pub warrant: Warrant,
     /// When its stored token expires. A JWT's end is only that of a session, and binds no token that it makes.
     pub tokens_expire_by: Option<SystemTime>,
@@ -61,12 +65,27 @@ pub struct Subject {
     pub token: Token,
 }
 
-/// What the log said when a token was checked.
-#[derive(Debug, Clone, Copy)]
-struct Confirmation {
-    point: ReadPoint,
+/// The check of a token against the log.
+#[derive(Debug, Clone)]
+pub struct Check {
+    /// It is set once the token has passed. Only [a query](beside_check) starts before that.
+    point: Confirmation,
     /// What the connection had received before the log was asked.
     received_bytes: u64,
+    /// That of the layout in which the token was found.
+    layout_version: Commit,
+}
+
+impl Check {
+    /// The snapshot at which the token is checked, if all of the request had come before. A query can read that, and need
+    /// not ask the log again. Otherwise this waits until the token has passed. The body must have been read.
+    pub async fn snapshot(&self, connection: &Connection) -> Option<Confirmation> {
+        if connection.received_bytes() == self.received_bytes {
+            return Some(self.point.clone());
+        }
+        self.point.wait().await;
+        None
+    }
 }
 
 impl Client {
@@ -75,8 +94,18 @@ impl Client {
         head.extensions.get().expect("the guard identifies the client of every request that it lets in")
     }
 
+    /// If the request [is a query](is_plain_query), its token may be yet to pass its check. It must then be handled [`beside_check`].
     pub async fn identify(server: &Server, head: &Parts) -> Result<Self, Problem> {
-        let (headers, arrived) = (&head.headers, Instant::now());
+        Self::identify_as_of(server, head, Instant::now(), is_plain_query(head)).await
+    }
+
+    async fn identify_as_of(
+        server: &Server,
+        head: &Parts,
+        arrived: Instant,
+        may_defer: bool,
+    ) -> Result<Self, Problem> {
+        let headers = &head.headers;
         let layout = recent_layout(server, head, arrived).await?;
         let policy = server.node.access_policy(&layout);
         let is_foreign = origins::is_foreign(headers);
@@ -107,7 +136,7 @@ impl Client {
                 token_sha256: None,
                 is_foreign_page,
                 may_be_rebound,
-                confirmation: None,
+                check: None,
                 warrant: Warrant::new(&layout, policy, None, None),
                 tokens_expire_by: None,
             })
@@ -125,18 +154,22 @@ impl Client {
             return Err(Problem::new(StatusCode::FORBIDDEN, detail));
         }
         let hash = tokens::token_hash(&token);
-        let (Subject { name, token: found }, confirmation) = match hash == *admin_hash {
+        let (Subject { name, token: found }, check) = match hash == *admin_hash {
             true => (
                 Subject { name: tokens::FIRST_ADMIN.into(), token: Token::unlimited(hash, Role::Admin) },
                 None,
             ),
             // The log is asked every time, so that a revocation holds on every node from the moment of its commit.
+            false if may_defer && let Some(subject) = stored_bearer(server, &layout, &hash) => {
+                let (point, received_bytes) = (Arc::default(), Connection::of(head).received_bytes());
+                (subject, Some(Check { point, received_bytes, layout_version: layout.version }))
+            }
             false => {
-                let (layout, confirmation) = confirmed_layout(server, head, arrived).await?;
-                (
-                    bearer_of(server, (head, arrived), &layout, &token, &hash).await?.ok_or_else(unknown)?,
-                    Some(confirmation),
-                )
+                let (layout, point, received_bytes) = confirmed_layout(server, head, arrived).await?;
+                let subject =
+                    bearer_of(server, (head, arrived), &layout, &token, &hash).await?.ok_or_else(unknown)?;
+                let point = Arc::new(SetOnce::new_with(Some(point)));
+                (subject, Some(Check { point, received_bytes, layout_version: layout.version }))
             }
         };
         // Read after the wait for the log, which may have been long.
@@ -148,8 +181,8 @@ impl Client {
             }
             None => None,
         };
-        let stored_token = (confirmation.is_some() && !oidc::is_jwt(&token)).then(|| found.id());
-        if confirmation.is_some() && stored_token.is_none() {
+        let stored_token = (check.is_some() && !oidc::is_jwt(&token)).then(|| found.id());
+        if check.is_some() && stored_token.is_none() {
             server.node.note_jwt_rules(&found.graphs.read);
         }
         let Token { sha256, role, graphs, expires_at } = found;
@@ -169,22 +202,31 @@ impl Client {
             token_sha256: Some(sha256),
             may_be_rebound: false,
             is_foreign_page: false,
-            confirmation,
+            check,
             warrant: Warrant::new(&layout, policy, stored_token, expires),
             tokens_expire_by: stored_token.and(expires_at),
         })
     }
 
-    /// The snapshot at which the token of a request was checked, if all of the request had come by then. A query can read
-    /// that, and need not ask the log again. The body must have been read.
-    pub fn confirmed_snapshot(head: &Parts) -> Option<ReadPoint> {
-        let Confirmation { point, received_bytes } = Self::of(head).confirmation?;
-        (Connection::of(head).received_bytes() == received_bytes).then_some(point)
+    /// Asks the log whether the token, which this node has taken for good, still is.
+    async fn finish_check(&self, server: &Server, head: &Parts, check: &Check) -> Result<(), Problem> {
+        let (layout, point, _) = confirmed_layout(server, head, self.arrived).await?;
+        if layout.version != check.layout_version || self.warrant.check_expiry().is_err() {
+            let now = Box::pin(Self::identify_as_of(server, head, self.arrived, false)).await?;
+            if now.graphs != self.graphs {
+                return Err(
+                    Error::Unavailable("this token's rights have just changed; try again".into()).into()
+                );
+            }
+        }
+        let _ = check.point.set(point);
+        Ok(())
     }
 
     /// A layout that holds every change made before its request began.
     pub async fn current_layout(&self, server: &Server, deadline: Instant) -> Result<Arc<Layout>, Error> {
-        if self.confirmation.is_some() {
+        if let Some(check) = &self.check {
+            check.point.wait().await;
             return Ok(server.node.log().layout());
         }
         let late = |_| server.node.out_of_time("the commit log did not answer in time; nothing was changed");
@@ -226,6 +268,27 @@ impl Client {
     }
 }
 
+/// Whether the request can only be a query, and can leave nothing behind. The refusal of one with a key would be recorded.
+fn is_plain_query(head: &Parts) -> bool {
+    routes::is_sparql(head.uri.path()) && !may_write(head) && !idempotency::has_key(head)
+}
+
+/// Runs `work` while the log is asked about the client's token, unless that has passed already. Nothing comes of the work until it
+/// has: a query waits for the check as for its snapshot, and no response leaves before it. If the token fails, the work is dropped.
+pub async fn beside_check<T>(
+    server: &Server,
+    head: &Parts,
+    work: Pin<&mut impl Future<Output = Result<T, Problem>>>,
+) -> Result<T, Problem> {
+    let client = Client::of(head);
+    let Some(check) = client.check.as_ref().filter(|it| !it.point.initialized()) else { return work.await };
+    try_join(Box::pin(client.finish_check(server, head, check)), work.map(Ok)).await?.1
+}
+
+fn stored_bearer(server: &Server, layout: &Layout, sha256: &str) -> Option<Subject> {
+    tokens::find(layout, sha256).filter(|found| !server.node.is_withdrawn(&found.token))
+}
+
 async fn bearer_of(
     server: &Server,
     (head, arrived): (&Parts, Instant),
@@ -238,7 +301,7 @@ async fn bearer_of(
             let deadline = server.deadline(arrived, Parameters::of_url(head)?.take_timeout()?);
             Box::pin(server.jwts.verify(provider, token, sha256, deadline)).await.map(Some)
         }
-        _ => Ok(tokens::find(layout, sha256).filter(|found| !server.node.is_withdrawn(&found.token))),
+        _ => Ok(stored_bearer(server, layout, sha256)),
     }
 }
 
@@ -257,11 +320,12 @@ async fn recent_layout(server: &Server, head: &Parts, arrived: Instant) -> Resul
     Ok(server.node.log().layout())
 }
 
+/// With the snapshot, and with what the connection had received before the log was asked.
 async fn confirmed_layout(
     server: &Server,
     head: &Parts,
     arrived: Instant,
-) -> Result<(Arc<Layout>, Confirmation), Problem> {
+) -> Result<(Arc<Layout>, ReadPoint, u64), Problem> {
     // Anybody can get this far, and it takes long while the log is out of reach.
     server.connections.refuse_if_saturated()?;
     let deadline = server.deadline(arrived, Parameters::of_url(head)?.take_timeout()?);
@@ -271,7 +335,7 @@ async fn confirmed_layout(
     let ask = || async move {
         let (log, received_bytes) = (server.node.log(), Connection::of(head).received_bytes());
         let point = log.read_commit_for_query(server.node.snapshot_slack()).await?;
-        Ok((log.layout_at_least(point.layout_version).await?, Confirmation { point, received_bytes }))
+        Ok((log.layout_at_least(point.layout_version).await?, point, received_bytes))
     };
     let confirm = || async move {
         let outcome = timeout_at(deadline, ask()).await.map_err(late)?;

@@ -9,14 +9,15 @@ use axum::response::{IntoResponse, Response};
 use hexad_log::{IdempotencyKey, ReadPoint};
 use hexad_model::{AnswerRows, CommitNumber, Error, SnapshotName};
 use hexad_node::{
-    AnswerSink, Explain, GraphDigest, QueryRequest, ReadScope, SnapshotChoice, StagesSoFar, UpdateRequest,
+    AnswerSink, Confirmation, Explain, GraphDigest, QueryRequest, ReadScope, SnapshotChoice, StagesSoFar,
+    UpdateRequest,
 };
 use hexad_runtime::Wait;
 use hexad_sparql::Update;
-use tokio::sync::mpsc;
+use tokio::sync::{SetOnce, mpsc};
 use tokio::time::Instant;
 
-use crate::access::Client;
+use crate::access::{Check, Client};
 use crate::connections::Connection;
 use crate::gzip::Gzip;
 use crate::idempotency::Written;
@@ -42,7 +43,9 @@ const HEADERS_USUAL: usize = 12;
 pub struct Question {
     job: Arc<Job>,
     request: QueryRequest,
-    confirmed: Option<ReadPoint>,
+    check: Option<Check>,
+    /// The latest snapshot, if the log has been asked for it.
+    confirmed: Option<Confirmation>,
     shape: Arc<Shape>,
     format: Format,
     may_gzip: bool,
@@ -110,7 +113,8 @@ impl Question {
         Ok(Self {
             job,
             request,
-            confirmed: Client::confirmed_snapshot(head),
+            check: Client::of(head).check.clone(),
+            confirmed: None,
             shape,
             format,
             may_gzip,
@@ -127,13 +131,21 @@ impl Question {
         self.wants_digest
     }
 
+    async fn confirmation(&mut self) -> Option<Confirmation> {
+        if let Some(check) = self.check.take() {
+            self.confirmed = check.snapshot(&self.connection).await;
+        }
+        self.confirmed.clone()
+    }
+
     /// Confirms the snapshot of a streamed answer, once, so that other queries can read it too.
     pub async fn snapshot(&mut self, server: &Server) -> Result<ReadPoint, Problem> {
         let asked_at = Instant::now();
-        let latest = match self.confirmed {
-            Some(point) => point,
-            None => *self.confirmed.insert(server.node.read_commit(self.job.deadline).await?),
+        let latest = match self.confirmation().await {
+            Some(confirmation) => *confirmation.wait().await,
+            None => server.node.read_commit(self.job.deadline).await?,
         };
+        self.confirmed = Some(Arc::new(SetOnce::new_with(Some(latest))));
         server.node.log().layout_at_least(latest.layout_version).await?;
         self.request.held_up += asked_at.elapsed();
         let SnapshotChoice::Past(name) = &mut self.request.scope.snapshot else { return Ok(latest) };
@@ -157,7 +169,8 @@ impl Question {
         (([(QUERY_ID, job.id_text())], timing, response).into_response(), digest)
     }
 
-    async fn spooled(self, server: &Server) -> Result<(Response, Option<GraphDigest>), Problem> {
+    async fn spooled(mut self, server: &Server) -> Result<(Response, Option<GraphDigest>), Problem> {
+        let confirmed = self.confirmation().await;
         let explains = self.request.explain != Explain::No;
         let new_sink = || {
             let destination = match explains {
@@ -173,7 +186,7 @@ impl Question {
         };
         let analyzes = self.request.explain == Explain::Analyze;
         let so_far = analyzes.then(Arc::<StagesSoFar>::default);
-        let answer = server.node.query_from(self.confirmed, so_far.clone(), self.request, new_sink).await;
+        let answer = server.node.query_from(confirmed, so_far.clone(), self.request, new_sink).await;
         let mut answer =
             answer.map_err(|error| Problem::from(error).with_members(so_far.and_then(|it| it.take())))?;
         if let Some(analysis) = answer.explain.as_mut().filter(|_| analyzes && self.shows_timing) {

@@ -29,6 +29,7 @@ use crate::arrival::SentAfter;
 use crate::spool::Contents;
 use crate::{Problem, Server, token_hash};
 
+const KEY_HEADER: &str = "idempotency-key";
 const KEY_BYTES_MAX: usize = 255;
 /// This bit of a fingerprint is no part of the hash. It keeps [`Written::was_graph_absent`] for a repeat.
 const ABSENT_BIT: u64 = 1;
@@ -239,8 +240,12 @@ impl OwnedKey {
     }
 }
 
+pub fn has_key(head: &Parts) -> bool {
+    head.headers.contains_key(KEY_HEADER)
+}
+
 fn key_name(head: &Parts) -> Result<Option<String>, Problem> {
-    let mut keys = head.headers.get_all("idempotency-key").iter();
+    let mut keys = head.headers.get_all(KEY_HEADER).iter();
     let Some(key) = keys.next() else { return Ok(None) };
     let client = Client::of(head);
     client.require(Role::Write)?;

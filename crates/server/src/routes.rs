@@ -4,6 +4,7 @@
 //! request, which costs a short query more than its look-ups do.
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +22,7 @@ use hexad_node::load::confined;
 use tower::{Layer, ServiceExt, service_fn};
 use tower_http::cors::{AllowHeaders, AllowOrigin, Any, CorsLayer};
 
-use crate::access::Client;
+use crate::access::{Client, beside_check};
 use crate::{
     Problem, Role, Server, admin, conditions, description, form_timeout, graph_store, guard, history,
     metrics, prefixes, probes, protocol, workbench,
@@ -45,6 +46,10 @@ fn endpoint_at(path: &str) -> Option<Endpoint> {
         path if path.strip_prefix("/store/").is_some_and(|graph| !graph.is_empty()) => Endpoint::GraphStore,
         _ => return None,
     })
+}
+
+pub fn is_sparql(path: &str) -> bool {
+    matches!(endpoint_at(path), Some(Endpoint::Sparql))
 }
 
 pub fn serves_data(path: &str) -> bool {
@@ -97,7 +102,8 @@ async fn serve(server: &Arc<Server>, endpoint: Endpoint, request: Request) -> Re
     // Every connection keeps room for this future, so all but a query's is boxed.
     match (endpoint, &head.method) {
         (Endpoint::Sparql, &(Method::GET | Method::HEAD | Method::POST)) => {
-            Warrant::scope(warrant, protocol::handle(server, &head, body)).await
+            beside_check(server, &head, pin!(Warrant::scope(warrant, protocol::handle(server, &head, body))))
+                .await
         }
         (Endpoint::Sparql, method) => {
             return ([(header::ALLOW, "GET,HEAD,POST")], method_not_allowed(method)).into_response();

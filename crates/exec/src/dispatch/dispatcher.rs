@@ -29,6 +29,7 @@ pub(crate) struct Dispatcher<'a> {
     /// One for each shard, if there is an overlay.
     pub(super) overlay: Vec<OverlaySlice>,
     pub(super) anchor: Option<&'a Anchor>,
+    pub stake: Option<&'a super::Stake>,
     /// Takes the rows that could be anywhere.
     pub(super) near_shard: ShardIndex,
     last_number: u32,
@@ -46,7 +47,7 @@ impl<'a> Dispatcher<'a> {
         let own = context.header.routes.iter().position(|(_, node)| *node == context.worker.env.node);
         let near_shard =
             own.unwrap_or((context.header.id.nonce % context.shards() as u64) as usize) as ShardIndex;
-        Self { context, ending, census, layout, overlay, anchor, near_shard, last_number: 0 }
+        Self { context, ending, census, layout, overlay, anchor, stake: None, near_shard, last_number: 0 }
     }
 
     pub fn shard_layout(&self) -> ShardLayout {

@@ -20,6 +20,7 @@ mod resources;
 pub(crate) mod scripted;
 mod spent;
 mod stages;
+mod stake;
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -42,6 +43,7 @@ pub(crate) use self::relation::{Branch, Relation, Start};
 pub(crate) use self::request::{Bundled, Request, can_share_call, repeatable};
 pub(crate) use self::resources::Resources;
 pub(crate) use self::spent::Spent;
+pub use self::stake::Stake;
 use crate::physical::{RelationId, Route, ShardIndex};
 use crate::rows::Buffer;
 pub(crate) use crate::worker::{EdgeCopy, EdgeSet, SHARED_EDGES_MAX};

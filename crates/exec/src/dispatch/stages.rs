@@ -86,6 +86,10 @@ impl Dispatcher<'_> {
             tasks * TASK_LISTED_BYTES + work.gathered_bytes,
             "the list of a stage's tasks",
         )?;
+        if let Some(stake) = self.stake {
+            // Between two stages no rows are astray, so only the nodes that hold some need word of the end.
+            stake.cover(tasks).await.inspect_err(|_| self.ending.is_complete = true)?;
+        }
         self.ending.note_start(&work.tasks);
 
         let output = Output {

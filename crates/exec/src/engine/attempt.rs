@@ -32,6 +32,8 @@ pub struct Attempt<'a> {
     pub job: Arc<Job>,
     pub program: &'a Program,
     pub commit: Commit,
+    /// Set if `commit` is only a guess.
+    pub stake: Option<&'a crate::Stake>,
     /// No older than `commit`.
     pub layout: Arc<Layout>,
     /// The replica to use for each of the layout's shards.

@@ -97,6 +97,7 @@ impl Engine {
 
         let mut dispatcher =
             Dispatcher::new(&context, &mut ending, &self.census, layout, overlay, anchor.as_ref());
+        dispatcher.stake = attempt.stake;
         let (layout, resources) = (
             dispatcher.shard_layout(),
             Resources::new(&self.worker.budget, &self.worker.scheduler, &context.job),

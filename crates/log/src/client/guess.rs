@@ -11,9 +11,6 @@ use super::read::read_point;
 use crate::record::ReadPoint;
 use crate::voter::messages::News;
 
-/// A wrong guess wastes up to a round trip of work. With more than this many among the last 32, none is acted on.
-const MISSES_MAX: u32 = 8;
-
 #[derive(Default)]
 pub(super) struct Guesses {
     newest: News,
@@ -34,8 +31,8 @@ impl Guesses {
 #[derive(Debug, Clone, Copy)]
 pub struct Guess {
     pub point: ReadPoint,
-    /// Whether enough of the recent ones were right.
-    pub is_likely: bool,
+    /// The share of the recent ones that were right.
+    pub chance: f64,
 }
 
 impl Log {
@@ -46,8 +43,8 @@ impl Log {
             return None;
         }
         let Guesses { newest, misses } = *self.0.guesses.lock();
-        let (point, is_likely) = (read_point(newest, newest.commit), misses.count_ones() <= MISSES_MAX);
-        (newest.layout_version == layout_version).then_some(Guess { point, is_likely })
+        let (point, chance) = (read_point(newest, newest.commit), f64::from(misses.count_zeros()) / 32.0);
+        (newest.layout_version == layout_version).then_some(Guess { point, chance })
     }
 
     /// Whether work at `guess` is the same as at the `confirmed` snapshot. It also counts the guess.

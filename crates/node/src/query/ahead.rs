@@ -1,15 +1,15 @@
 //! Running a query at a guessed snapshot, while the log confirms the real one. That hides a round trip.
 //!
 //! Nothing comes of the work until the confirmed commit and layout have turned out to be exactly the guessed ones: no row,
-//! no error, and no blame for a node. Otherwise it is dropped, and the query starts as if it had never been done
-//! (journal/running-ahead.md).
+//! no error, and no blame for a node. Otherwise it starts no further stage, and the query starts again beside it. All that is
+//! left of it is the text that it has brought into the cache (journal/running-ahead.md).
 
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::time::Duration;
 
-use futures::future::{Either, maybe_done, select};
+use futures::future::{Either, MaybeDone, select};
+use hexad_exec::Stake;
 use hexad_plan::Program;
-use tokio::sync::SetOnce;
 use tokio::time::timeout;
 
 use super::{QueryRequest, SnapshotChoice};
@@ -33,19 +33,31 @@ pub(super) async fn beside<T>(main: impl Future<Output = T>, other: impl Future<
     }
 }
 
-/// Runs `work` beside `is_right`, which is polled first. If that gives true, `confirmed` is set and the work goes on.
-pub(super) async fn keep_if<T>(
+/// Runs `work` beside `is_right`, which is polled first, and settles the `stake` by that. If that is won, the work goes on to its
+/// end. If it is lost in good time, the work is left to wind down.
+pub(super) async fn keep_if<F: Future>(
     is_right: impl Future<Output = bool>,
-    confirmed: &SetOnce<()>,
-    work: impl Future<Output = T>,
-) -> Option<T> {
-    let mut work = pin!(maybe_done(work));
-    if beside(timeout(CONFIRMATION_TIME_MAX, is_right), work.as_mut()).await != Ok(true) {
+    stake: &Stake,
+    mut work: Pin<&mut MaybeDone<F>>,
+) -> Option<F::Output> {
+    let verdict = beside(timeout(CONFIRMATION_TIME_MAX, is_right), work.as_mut()).await;
+    stake.settle(verdict == Ok(true));
+    if verdict.is_err() {
+        work.set(MaybeDone::Gone);
+    }
+    if !stake.is_won() {
         return None;
     }
-    let _ = confirmed.set(());
     work.as_mut().await;
     work.take_output()
+}
+
+/// Lets the work of a wrong guess end the calls that it has begun. Dropping it would have every head told.
+pub(super) async fn wind_down<F: Future>(mut work: Pin<&mut MaybeDone<F>>) {
+    if matches!(*work, MaybeDone::Future(_)) {
+        let _ = timeout(CONFIRMATION_TIME_MAX, work.as_mut()).await;
+    }
+    work.set(MaybeDone::Gone);
 }
 
 #[cfg(test)]

@@ -12,13 +12,13 @@ use std::time::{Duration, SystemTime};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use hexad_exec::{AnswerSink, Attempt, Outcome, StagesSoFar, Stall};
+use hexad_exec::{AnswerSink, Attempt, Outcome, StagesSoFar, Stake, Stall};
 use hexad_log::ReadPoint;
 use hexad_model::{AnswerRows, Cause, Error, Layout, NodeId, Result};
 use hexad_plan::Program;
 use hexad_scheduler::tuning::{ATTEMPTS_AT_ONCE_MAX, TIMEOUT_MAX, TIMEOUT_MIN, TOLERATED_LOSS_PARTS};
 use hexad_scheduler::{Admission, Job};
-use tokio::sync::{SetOnce, mpsc};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use super::routing::{Router, needs_disk};
@@ -38,8 +38,8 @@ pub(super) struct Query<'a> {
     pub program: &'a Program,
     pub job: Arc<Job>,
     pub stages_so_far: Option<Arc<StagesSoFar>>,
-    /// If the first snapshot is a [guess](super::ahead), this is set once that has proved right.
-    pub guess_confirmed: Option<&'a SetOnce<()>>,
+    /// If the first snapshot is a [guess](super::ahead), this says whether that has proved right.
+    pub stake: Option<&'a Stake>,
 }
 
 /// The snapshot and the replicas of one attempt.
@@ -139,8 +139,8 @@ impl Query<'_> {
                 Some(renewed) = renewals.next() => Event::Renewed(renewed),
                 Some((number, stall)) = stalls.recv() => Event::Stalled { number, stall },
             };
-            if let Some(confirmed) = self.guess_confirmed {
-                confirmed.wait().await;
+            if let Some(stake) = self.stake {
+                stake.won().await?;
             }
             let can_restart = streaming_attempt.get().is_none();
             match event {
@@ -227,6 +227,7 @@ impl Query<'_> {
             job: self.job.clone(),
             program: self.program,
             commit,
+            stake: self.stake,
             layout: plan.layout,
             replicas: &plan.replicas,
             on_stall: Box::new(move |stall| _ = stalls.try_send((number, stall))),
@@ -387,7 +388,7 @@ mod tests {
                     program,
                     job: Arc::new(new_job()),
                     stages_so_far: None,
-                    guess_confirmed: None,
+                    stake: None,
                 };
                 let answer = Box::pin(query.attempts(router, first, || Ok(Export(&query.job, 0)))).await?;
                 Ok::<_, Error>((answer.sink.1, began.elapsed()))

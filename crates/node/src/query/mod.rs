@@ -16,9 +16,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
-use futures::future::{BoxFuture, MaybeDone, maybe_done};
+use futures::future::{BoxFuture, Either, MaybeDone, maybe_done, select};
 use hexad_exec::{
-    AnswerSink, Engine, Explain, Federation, Host, Limits, Overlay, SharedOverlay, StagesSoFar,
+    AnswerSink, Engine, Explain, Federation, Host, Limits, Overlay, SharedOverlay, StagesSoFar, Stake,
 };
 use hexad_log::{Log, ReadPoint};
 use hexad_model::{Bands, Commit, Error, Id, Layout, NodeId, Placement, Result, Shard, ShardId};
@@ -42,6 +42,9 @@ use crate::{Node, Replicas, Settings, Statement};
 const SNAPSHOT_SLACK: Duration = Duration::from_millis(1);
 const RIVALS_PER_SLACK: u32 = 4;
 const SNAPSHOT_SLACK_MAX: Duration = Duration::from_millis(4);
+
+/// The latest snapshot, once the caller's own question to the log has its answer. If that fails, the caller drops the query.
+pub type Confirmation = Arc<SetOnce<ReadPoint>>;
 
 pub struct QueryRequest {
     /// Names it in the logs of every node that works on it.
@@ -162,7 +165,7 @@ struct CostReport<'a> {
 
 impl Drop for CostReport<'_> {
     fn drop(&mut self) {
-        if self.query.guess_confirmed.is_none_or(SetOnce::initialized) {
+        if self.query.stake.is_none_or(Stake::is_won) {
             match self.is_finished {
                 true => self.admission.record(self.shape, self.query.job.service()),
                 false => self.admission.record_unfinished(self.shape, self.query.job.service()),
@@ -207,7 +210,7 @@ impl Node {
     /// request had arrived. An analysis that fails leaves its `stages_so_far`.
     pub async fn query_from<S: AnswerSink>(
         &self,
-        confirmed: Option<ReadPoint>,
+        confirmed: Option<Confirmation>,
         stages_so_far: Option<Arc<StagesSoFar>>,
         request: QueryRequest,
         new_sink: impl Fn() -> Result<S>,
@@ -234,7 +237,7 @@ impl Node {
 
     async fn admit_and_run<S: AnswerSink>(
         &self,
-        confirmed: Option<ReadPoint>,
+        confirmed: Option<Confirmation>,
         stages_so_far: Option<Arc<StagesSoFar>>,
         request: &QueryRequest,
         deadline: Instant,
@@ -266,68 +269,69 @@ impl Node {
 
         let asked_at = Instant::now();
         let _under_way = UnderWay::count(&self.queries.under_way);
-        let guess_confirmed = SetOnce::new();
-        let new_query = |guess_confirmed| {
+        let new_query = |stake| {
             let job = Arc::new(Job::for_query(estimate.first_class, Instant::now(), deadline, shards));
-            Query { node: self, request, program, job, stages_so_far: stages_so_far.clone(), guess_confirmed }
+            Query { node: self, request, program, job, stages_so_far: stages_so_far.clone(), stake }
         };
         let mut point = pin!(maybe_done(async {
-            match confirmed {
-                Some(point) => self.chosen_point(request, point).await,
+            match &confirmed {
+                Some(latest) => self.chosen_point(request, *Wait::Snapshot.during(latest.wait()).await).await,
                 None => self.read_point(request).await,
             }
         }));
         let mut constants = pin!(maybe_done(self.fetch_constants(program, &estimate, deadline)));
-        if confirmed.is_none()
-            && stages_so_far.is_none()
+        let may_guess = stages_so_far.is_none()
             && ahead::leaves_no_trace(request, program)
             && estimate.main_class.is_short()
             && self.snapshot_slack().is_zero()
-            && let Some(guess) = self.log().guess(known_layout.version)
-        {
+            && matches!(
+                select(point.as_mut(), pin!(finish_soon(constants.as_mut()))).await,
+                Either::Right(_)
+            );
+        let guess = may_guess.then(|| self.log().guess(known_layout.version)).flatten();
+        let stake = guess.map(|guess| Stake::new(guess.chance));
+        let mut guessed_work = pin!(MaybeDone::Gone);
+        if let (Some(guess), Some(stake)) = (guess, &stake) {
             let is_right = async {
                 point.as_mut().await;
                 matches!(point.as_mut().output_mut(), Some(&mut Ok(point)) if self.log().judge(guess, point))
             };
-            if guess.is_likely {
-                let work = async {
-                    finish_soon(constants.as_mut()).await;
-                    let (layout, replicas) = (known_layout.clone(), route.replicas.clone());
-                    let (query, first) =
-                        (new_query(Some(&guess_confirmed)), Plan { point: guess.point, layout, replicas });
-                    self.run_admitted(&query, shape, &estimate, new_router(), first, &new_sink).await
-                };
-                if let Some(outcome) = ahead::keep_if(is_right, &guess_confirmed, work).await {
-                    return outcome;
-                }
-            } else {
-                // It is judged all the same, to learn when guesses pay again.
-                beside(is_right, constants.as_mut()).await;
+            let (layout, replicas) = (known_layout.clone(), route.replicas.clone());
+            let first = Plan { point: guess.point, layout, replicas };
+            guessed_work.set(maybe_done(async {
+                self.run_admitted(&new_query(Some(stake)), shape, &estimate, new_router(), first, &new_sink)
+                    .await
+            }));
+            if let Some(outcome) = ahead::keep_if(is_right, stake, guessed_work.as_mut()).await {
+                return outcome;
             }
         }
-        beside(point.as_mut(), constants.as_mut()).await;
-        let point = point.take_output().expect("it has completed")?;
-        finish_soon(constants).await;
-        let held_up = request.held_up + asked_at.elapsed();
-        let waiting = Wait::Admission.begin();
-        let _turn = match request.is_part_of_update() {
-            true => admission.wait_for_turn(held_up, deadline).await,
-            false => match admission.wait_for_turn_unless_busy(held_up, deadline, scheduler).await {
-                Ok(turn) => turn,
-                Err(refusal) => return Err(self.refuse(refusal, &router, &known_layout, deadline).await),
-            },
+        let confirmed_work = async {
+            beside(point.as_mut(), constants.as_mut()).await;
+            let point = point.take_output().expect("it has completed")?;
+            finish_soon(constants).await;
+            let held_up = request.held_up + asked_at.elapsed();
+            let waiting = Wait::Admission.begin();
+            let _turn = match request.is_part_of_update() {
+                true => admission.wait_for_turn(held_up, deadline).await,
+                false => match admission.wait_for_turn_unless_busy(held_up, deadline, scheduler).await {
+                    Ok(turn) => turn,
+                    Err(refusal) => return Err(self.refuse(refusal, &router, &known_layout, deadline).await),
+                },
+            };
+            drop(waiting);
+            let layout = Wait::Feed.during(self.log().layout_at_least(point.layout_version)).await?;
+            if !Arc::ptr_eq(&layout, &known_layout) || routed_at.elapsed() > STEERING_MARGIN {
+                route = router.choose(&layout.placement)?;
+            }
+            // All that piled up during an outage has seen empty queues.
+            if !Admission::backoff(held_up).is_zero() && !request.is_part_of_update() {
+                _permit = self.admit(request, &estimate, &router, &route, &layout, deadline).await?;
+            }
+            let first = Plan { point, layout, replicas: route.replicas };
+            self.run_admitted(&new_query(None), shape, &estimate, router, first, &new_sink).await
         };
-        drop(waiting);
-        let layout = Wait::Feed.during(self.log().layout_at_least(point.layout_version)).await?;
-        if !Arc::ptr_eq(&layout, &known_layout) || routed_at.elapsed() > STEERING_MARGIN {
-            route = router.choose(&layout.placement)?;
-        }
-        // All that piled up during an outage has seen empty queues.
-        if !Admission::backoff(held_up).is_zero() && !request.is_part_of_update() {
-            _permit = self.admit(request, &estimate, &router, &route, &layout, deadline).await?;
-        }
-        let first = Plan { point, layout, replicas: route.replicas };
-        self.run_admitted(&new_query(None), shape, &estimate, router, first, &new_sink).await
+        beside(confirmed_work, pin!(ahead::wind_down(guessed_work))).await
     }
 
     async fn run_admitted<S: AnswerSink>(

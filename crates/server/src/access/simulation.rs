@@ -53,10 +53,13 @@ impl Run<'_> {
         form: &str,
     ) -> Option<(u16, String)> {
         let (server, address) = (self.servers.borrow()[&node].clone(), SocketAddr::from(([127, 0, 0, 1], 1)));
+        let is_form = !form.starts_with("SELECT");
+        let media_type =
+            if is_form { "application/x-www-form-urlencoded" } else { "application/sparql-query" };
         let registration = server.connections.register(address.ip());
         let request = (Request::builder().method(method).uri(uri))
             .header("authorization", format!("Bearer {token}"))
-            .header("content-type", "application/x-www-form-urlencoded")
+            .header("content-type", media_type)
             .header("accept", "text/csv")
             .extension(SentAfter(0))
             .extension(registration.connection.clone())
@@ -72,6 +75,9 @@ impl Run<'_> {
     /// The token must work in a request that ends before `valid_until`, and in none that begins after `ended_by`.
     async fn try_everywhere(&self, token: &str, valid_until: Instant, ended_by: Instant) {
         let doors = [
+            // These two begin before their token has been checked.
+            ("SELECT DISTINCT ?g { GRAPH ?g { ?s ?p ?o } }", 200),
+            ("SELECT nonsense", 400),
             ("query=SELECT DISTINCT ?g { GRAPH ?g { ?s ?p ?o } }", 200),
             (
                 "update=INSERT { GRAPH <urn:own:1> { ?s ?p ?o } } WHERE { GRAPH <urn:other> { ?s ?p ?o } }",
