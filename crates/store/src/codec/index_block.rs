@@ -559,8 +559,9 @@ impl IndexEncoder {
         self.graphs.get_or_insert_default();
     }
 
-    /// Encodes 1 to [`BLOCK_ENTRIES_MAX`] sorted entries. Returns the number of distinct pairs.
-    pub fn encode(&mut self, entries: &[Entry], out: &mut Vec<u8>) -> usize {
+    /// Encodes 1 to [`BLOCK_ENTRIES_MAX`] sorted entries. Returns the number of distinct pairs. A caller that knows that they
+    /// `are_distinct_inserts` saves it a pass.
+    pub fn encode(&mut self, entries: &[Entry], are_distinct_inserts: bool, out: &mut Vec<u8>) -> usize {
         self.columns.iter_mut().for_each(Vec::clear);
         let [firsts, first_starts, seconds, second_starts, thirds, graphs, stamps] = &mut self.columns;
         fill_branches(entries, [firsts, first_starts, seconds, second_starts]);
@@ -580,7 +581,7 @@ impl IndexEncoder {
             }
         }
         let (mut flags, mut dead) = (DISTINCT_QUADS | ONLY_INSERTS, [0u8; BLOCK_ENTRIES_MAX / 8]);
-        for (index, entry) in entries.iter().enumerate() {
+        for (index, entry) in entries.iter().enumerate().take_while(|_| !are_distinct_inserts) {
             let is_repeat = index > 0 && entries[index - 1].is_of_same_quad(entry);
             if is_repeat || !entry.is_insert() {
                 dead[index / 8] |= 1 << (index % 8);

@@ -277,9 +277,16 @@ impl GrowingFilter {
 
 /// Whether each of `entries` inserts another quad than the one before it, as those of bulk loads mostly do.
 fn is_plain(previous: Option<&Entry>, entries: &[Entry]) -> bool {
-    let is_new = |before: &Entry, entry: &Entry| entry.is_insert() & !before.is_of_same_quad(entry);
-    previous.map_or(entries[0].is_insert(), |previous| is_new(previous, &entries[0]))
-        && entries.windows(2).fold(true, |are_new, pair| are_new & is_new(&pair[0], &pair[1]))
+    // With comparisons, the compiler would make branches that cannot be predicted.
+    let difference =
+        |pair: &[Entry]| (0..4).fold(0, |bits, it| bits | (pair[0].columns[it] ^ pair[1].columns[it]));
+    let (least_difference, stamps) = (entries.windows(2))
+        .fold((u64::MAX, entries[0].stamp), |(least, stamps), pair| {
+            (least.min(difference(pair)), stamps & pair[1].stamp)
+        });
+    least_difference != 0
+        && stamps & 1 == 1
+        && previous.is_none_or(|previous| !previous.is_of_same_quad(&entries[0]))
 }
 
 /// Writes one piece of a merge's output, or one of each of two outputs.

@@ -79,7 +79,7 @@ impl<W: Write> DictionaryWriter<W> {
 
     pub(crate) fn push_hash(&mut self, [hash, zero, id]: Key) -> Result<()> {
         self.hashes.pending.push(Entry::new([hash, zero, id, 0], 0, true));
-        if self.hashes.is_block_full() { self.hashes.end_block(&mut self.output) } else { Ok(()) }
+        if self.hashes.is_block_full() { self.hashes.end_block(&mut self.output, false) } else { Ok(()) }
     }
 
     /// About the size of the file so far. Text that is not yet compressed counts as half.

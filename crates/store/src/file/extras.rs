@@ -63,22 +63,15 @@ impl ExtrasWriter {
         Self { extras: Extras::default(), blocks: 0, pairs: Vec::new(), table_pairs: TABLE_PAIRS }
     }
 
-    /// Notes the next block's `entries`, which come after `previous`.
+    /// Notes the next block's `entries`. See [`IrregularBlocks`].
     pub fn add_block(
         &mut self,
         order: Order,
-        previous: Option<Entry>,
+        is_regular: bool,
         entries: &[Entry],
         output: &mut Output<impl Write>,
     ) -> Result<()> {
-        let is_same_triple =
-            |a: &Entry, b: &Entry| (0..3).all(|column| a.columns[column] == b.columns[column]);
-        let is_irregular = previous.zip(entries.first()).is_some_and(|(a, b)| is_same_triple(&a, b))
-            || entries.iter().any(|entry| !entry.is_insert())
-            || entries
-                .windows(2)
-                .any(|pair| pair[0].columns[2] == pair[1].columns[2] && is_same_triple(&pair[0], &pair[1]));
-        if is_irregular {
+        if !is_regular {
             self.extras.irregular.insert(self.blocks);
         }
         self.blocks += 1;
@@ -106,7 +99,7 @@ impl ExtrasWriter {
             // With the subject last, the trie stores nothing else for each pair.
             table.pending.push(Entry::new([graph, 0, subject, 0], 0, true));
             if table.is_block_full() {
-                table.end_block(output)?;
+                table.end_block(output, true)?;
             }
         }
         self.extras.graph_tables.push((Id(least_graph), table.finish(output)?));

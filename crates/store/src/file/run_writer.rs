@@ -23,11 +23,63 @@ pub struct RunWriter<W> {
     extras: ExtrasWriter,
     /// The end of the last block.
     previous: Option<Entry>,
-    /// The inserts so far that share its first column.
+    /// In OPS, the inserts so far that share its first column.
     first_entries: u64,
     graphs: BTreeMap<Id, u64>,
     /// An object with no more entries than this cannot be among the heaviest.
     heavy_floor: u64,
+}
+
+/// What one pass tells of a block's entries, each compared with the one before it.
+struct Survey {
+    is_sorted: bool,
+    /// Zero if some entry is of the same triple.
+    least_difference: u64,
+    /// Zero if all are of the same graph.
+    graph_differences: u64,
+    new_firsts: u64,
+    inserts: u64,
+    least_stamp: u64,
+    greatest_stamp: u64,
+}
+
+impl Survey {
+    /// It has no branch on the entries, which would often be mispredicted.
+    fn of<'a>(previous: Option<&'a Entry>, mut entries: &'a [Entry]) -> Self {
+        let mut survey = Self {
+            is_sorted: true,
+            least_difference: u64::MAX,
+            graph_differences: 0,
+            new_firsts: 0,
+            inserts: 0,
+            least_stamp: u64::MAX,
+            greatest_stamp: 0,
+        };
+        let first_of_run = if previous.is_none() { entries.split_off_first() } else { None };
+        if let Some(first) = first_of_run {
+            survey.new_firsts = 1;
+            survey.note_stamp(first);
+        }
+        let Some(mut before) = previous.or(first_of_run) else { return survey };
+        for entry in entries {
+            let [a, b, c, graph] =
+                std::array::from_fn(|column| before.columns[column] ^ entry.columns[column]);
+            survey.is_sorted &= before.is_before(entry);
+            survey.least_difference = survey.least_difference.min(a | b | c);
+            survey.graph_differences |= graph;
+            survey.new_firsts += u64::from(a != 0);
+            survey.note_stamp(entry);
+            before = entry;
+        }
+        survey
+    }
+
+    #[inline(always)]
+    fn note_stamp(&mut self, entry: &Entry) {
+        self.inserts += u64::from(entry.is_insert());
+        self.least_stamp = self.least_stamp.min(entry.stamp);
+        self.greatest_stamp = self.greatest_stamp.max(entry.stamp);
+    }
 }
 
 impl<W: Write> RunWriter<W> {
@@ -92,45 +144,52 @@ impl<W: Write> RunWriter<W> {
 
     fn end_block(&mut self) -> Result<()> {
         let entries = std::mem::take(&mut self.entries.pending);
-        let follows =
-            self.previous.zip(entries.first()).is_none_or(|(previous, first)| previous.is_before(first));
-        if !follows || !entries.is_sorted_by(Entry::is_before) {
+        let survey = Survey::of(self.previous.as_ref(), &entries);
+        if !survey.is_sorted {
             return Err(Error::Internal("the entries of a run are not sorted and distinct".into()));
         }
+        let is_regular = survey.inserts == entries.len() as u64 && survey.least_difference != 0;
         if self.output.format >= EXTRAS_SINCE {
-            self.extras.add_block(self.order, self.previous, &entries, &mut self.output)?;
+            self.extras.add_block(self.order, is_regular, &entries, &mut self.output)?;
         }
-        let mut first = self.previous.as_ref().or(entries.first()).map_or(0, |entry| entry.columns[0]);
-        let (mut first_entries, mut ended_firsts) = (self.first_entries, 0);
-        let (mut least_stamp, mut greatest_stamp, mut inserts) = (u64::MAX, 0, 0);
-        // Where the first column changes cannot be predicted, so only a heavy object takes a branch.
-        for entry in &entries {
-            let has_ended = u64::from(first != entry.columns[0]);
-            let ended_entries = first_entries & has_ended.wrapping_neg();
-            self.note_if_heavy(Id(first), ended_entries);
-            (first, ended_firsts) = (entry.columns[0], ended_firsts + has_ended);
-            first_entries = first_entries - ended_entries + u64::from(entry.is_insert());
-            inserts += u64::from(entry.is_insert());
-            (least_stamp, greatest_stamp) = (least_stamp.min(entry.stamp), greatest_stamp.max(entry.stamp));
+        if self.order == Order::Ops {
+            self.count_objects(&entries);
         }
-        self.summary.distinct_firsts += ended_firsts;
-        for same_graph in entries.chunk_by(|a, b| a.graph() == b.graph()) {
+        let count_graph = |same_graph: &[Entry]| {
             if self.graphs.len() <= LISTED_GRAPHS_MAX {
                 *self.graphs.entry(same_graph[0].graph()).or_default() += same_graph.len() as u64;
             }
+        };
+        match survey.graph_differences {
+            0 => entries.chunks(BLOCK_ENTRIES_MAX).for_each(count_graph),
+            _ => entries.chunk_by(|a, b| a.graph() == b.graph()).for_each(count_graph),
         }
+        self.summary.distinct_firsts += survey.new_firsts;
         self.summary.entries += entries.len() as u64;
-        self.summary.tombstones += entries.len() as u64 - inserts;
-        self.summary.first_commit = self.summary.first_commit.min(least_stamp >> 1);
-        self.summary.last_commit = self.summary.last_commit.max(greatest_stamp >> 1);
-        (self.previous, self.first_entries) = (entries.last().copied().or(self.previous), first_entries);
+        self.summary.tombstones += entries.len() as u64 - survey.inserts;
+        self.summary.first_commit = self.summary.first_commit.min(survey.least_stamp >> 1);
+        self.summary.last_commit = self.summary.last_commit.max(survey.greatest_stamp >> 1);
+        self.previous = entries.last().copied().or(self.previous);
         self.entries.pending = entries;
-        self.entries.end_block(&mut self.output)
+        self.entries.end_block(&mut self.output, is_regular)
+    }
+
+    fn count_objects(&mut self, entries: &[Entry]) {
+        let mut first = self.previous.as_ref().or(entries.first()).map_or(0, |entry| entry.columns[0]);
+        let mut first_entries = self.first_entries;
+        // Where the first column changes cannot be predicted, so only a heavy object takes a branch.
+        for entry in entries {
+            let ended_entries = first_entries & u64::from(first != entry.columns[0]).wrapping_neg();
+            self.note_if_heavy(Id(first), ended_entries);
+            first = entry.columns[0];
+            first_entries = first_entries - ended_entries + u64::from(entry.is_insert());
+        }
+        self.first_entries = first_entries;
     }
 
     #[inline]
     fn note_if_heavy(&mut self, first: Id, entries: u64) {
-        if self.order == Order::Ops && entries > self.heavy_floor {
+        if entries > self.heavy_floor {
             self.summary.heavy_objects.push((first, entries));
             if self.summary.heavy_objects.len() == 2 * HEAVY_OBJECTS_MAX {
                 self.keep_heaviest();
@@ -149,7 +208,6 @@ impl<W: Write> RunWriter<W> {
     pub fn finish(mut self) -> Result<W> {
         self.end_block()?;
         if let Some(last) = self.previous {
-            self.summary.distinct_firsts += 1;
             self.note_if_heavy(Id(last.columns[0]), self.first_entries);
         }
         self.keep_heaviest();

@@ -89,13 +89,14 @@ impl EntryWriter {
         self.pending.len() == BLOCK_ENTRIES_MAX
     }
 
-    pub fn end_block(&mut self, output: &mut Output<impl Write>) -> Result<()> {
+    /// See [`IndexEncoder::encode`] for `are_distinct_inserts`.
+    pub fn end_block(&mut self, output: &mut Output<impl Write>, are_distinct_inserts: bool) -> Result<()> {
         let Some(last) = self.pending.last() else { return Ok(()) };
         self.bytes.clear();
         if output.format >= super::EXTRAS_SINCE {
             self.encoder.shorten_graphs();
         }
-        let pairs = self.encoder.encode(&self.pending, &mut self.bytes);
+        let pairs = self.encoder.encode(&self.pending, are_distinct_inserts, &mut self.bytes);
         let size = Rank { entries: self.pending.len() as u64, pairs: pairs as u64 };
         self.table.write_block(output, &self.bytes, last.key(), size)?;
         self.pending.clear();
@@ -107,7 +108,7 @@ impl EntryWriter {
     }
 
     pub fn finish(mut self, output: &mut Output<impl Write>) -> Result<Directory> {
-        self.end_block(output)?;
+        self.end_block(output, false)?;
         self.table.end_index_page(output, &[])?;
         Ok(self.table.index_pages)
     }
