@@ -36,6 +36,8 @@ pub(super) const HELPERS_MAX: usize = 3;
 const HELPER_POLL_GAP: Duration = Duration::from_millis(500);
 /// With so many loads unmerged, merges take no rest until all are done.
 const UNMERGED_LOADS_MIN: usize = 4;
+/// Only a node that no query read while it took the loads has more runs than this.
+const SWAMPING_RUNS: usize = 64;
 /// A core counts as idle while a thread of low priority gets this share of it, over a stint of this length.
 const IDLE_SHARE_MIN: f64 = 0.8;
 const STINT: Duration = Duration::from_millis(100);
@@ -48,7 +50,7 @@ enum Pace {
     /// No query runs, and many loaders need the cores. They read only the dictionary, so that goes first. The orderings
     /// get only cores that would be idle.
     AmidLoads,
-    /// Merges are far behind, and nobody else needs the cores.
+    /// Merges are far behind, and nobody else needs the cores as much.
     CatchingUp,
 }
 
@@ -92,7 +94,16 @@ impl Merging<'_> {
         self.shared.log.layout().loads.len()
     }
 
+    /// Whether joins pass so many runs that they cost far more than merging those does. Giving way to them would only have
+    /// them refused for longer.
+    fn are_joins_swamped(&self) -> bool {
+        self.store.longest_joined_list() > SWAMPING_RUNS && self.open_loads() == 0
+    }
+
     fn pace(&self) -> Pace {
+        if self.are_joins_swamped() {
+            return Pace::CatchingUp;
+        }
         if !self.shared.is_unread() {
             return Pace::Usual;
         }
@@ -140,7 +151,9 @@ impl Merging<'_> {
                 self.follows_loads.store(true, Relaxed);
             }
 
-            if let Some(delay) = shared.scheduler.congestion().filter(|_| !self.is_awaited()) {
+            if let Some(delay) =
+                shared.scheduler.congestion().filter(|_| !self.is_awaited() && !self.are_joins_swamped())
+            {
                 sleep(delay).await;
                 continue;
             }
@@ -184,7 +197,7 @@ impl Merging<'_> {
                             .await
                     }
                     Pace::Usual => self.stint_on_idle_core(MergeChoice::Any).await,
-                    Pace::CatchingUp => self.step(MergeChoice::Any, false).await,
+                    Pace::CatchingUp => self.step(MergeChoice::Any, self.are_joins_swamped()).await,
                 };
                 match goes_on {
                     Ok(true) => {}

@@ -180,13 +180,17 @@ impl ShardStore {
     /// Whether a list has so many runs that scans suffer more from them than from a merge at full speed. That is
     /// well before writers are slowed.
     pub fn is_compaction_urgent(&self) -> bool {
-        let joined_runs = self.list_len(Order::Pso).max(self.list_len(Order::Pos));
-        joined_runs > USUAL_JOINED_RUNS_MAX || self.longest_list() > USUAL_RUNS_MAX * 2 / 3
+        self.longest_joined_list() > USUAL_JOINED_RUNS_MAX || self.longest_list() > USUAL_RUNS_MAX * 2 / 3
     }
 
     /// The most runs in any of its lists.
     pub fn longest_list(&self) -> usize {
         self.layers().runs.depth()
+    }
+
+    /// The most runs in PSO or POS, which joins read.
+    pub fn longest_joined_list(&self) -> usize {
+        self.list_len(Order::Pso).max(self.list_len(Order::Pos))
     }
 
     /// How many runs an ordering has.
