@@ -64,6 +64,23 @@ impl Checkpoint {
     }
 }
 
+/// Moves to the folder `to` those files of a copy in `from` that it needs too, whole or not. Both have the manifests of their
+/// checkpoints. Those may be of different replicas, so a file is known by its checksum and not by its name. This blocks.
+pub fn take_over_copied_files(disk: &Disk, from: &str, to: &str) -> Result<()> {
+    let (Some(old), Some(new)) = (Manifest::read(disk, from)?, Manifest::read(disk, to)?) else {
+        return Ok(());
+    };
+    let copied = BTreeSet::from_iter(disk.list(from)?);
+    let names = old.runs.iter().map(|piece| (piece.checksum, piece_name(piece.number)));
+    let mut by_checksum = BTreeMap::from_iter(names.filter(|(_, name)| copied.contains(name)));
+    for piece in &new.runs {
+        if let Some(name) = by_checksum.remove(&piece.checksum) {
+            disk.rename(format!("{from}/{name}"), format!("{to}/{}", piece_name(piece.number)))?;
+        }
+    }
+    Ok(())
+}
+
 /// A copy of only some lists of a checkpoint. Each is an ordering, or with `None` the dictionary.
 pub struct PartialCopy {
     dir: String,

@@ -60,7 +60,7 @@ pub use cache::Cache;
 pub use clears::CLEAR_BYTES_MAX;
 pub use codec::exercise_decoders;
 pub use compaction::{IsUpper, MergeChoice, Separation};
-pub use copy::{Checkpoint, ListedIds, PartialCopy, graphs_in, highest_ids_in};
+pub use copy::{Checkpoint, ListedIds, PartialCopy, graphs_in, highest_ids_in, take_over_copied_files};
 pub use derive::Inherited;
 pub use derived::{
     Class, Collation, Derived, MemberKey, Ordered, OrderedList, OrderedRange, SEEK_WORK, Unsettled,

@@ -3,15 +3,17 @@
 //! A large copy takes minutes, so it pins the log at the checkpoint, and afterwards replays what it missed.
 //! Several files are fetched at once, so that the network, both disks and the checksums all work at the same time.
 //! Every file is checked before it counts, so that damage on one replica does not spread to the next.
+//! What a copy has fetched when it loses its lender is kept for the next try.
 
 use std::cmp::Reverse;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use hexad_model::{Cause, Commit, Error, NodeId, Placement, Result, ShardId};
 use hexad_runtime::{Message, Pool};
-use hexad_store::{Damage, MANIFEST_FILE, ShardStore, verify_file};
+use hexad_store::{Damage, MANIFEST_FILE, ShardStore, take_over_copied_files, verify_file};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::folders::Folder;
@@ -32,6 +34,17 @@ const BUSY_QUERY_DELAY: Duration = Duration::from_millis(5);
 /// Its copies still go at this pace, since a shard is short of a replica until they end.
 pub(super) const BUSY_BYTES_PER_SECOND: u64 = 48 << 20;
 
+/// The files of a copy that has been cut short are removed after this long, since nobody may ever lend the rest.
+const CUT_SHORT_KEPT: Duration = Duration::from_secs(600);
+
+/// What is left of a copy, under the unfinished name of `folder`.
+#[derive(Clone, Copy)]
+pub(super) struct CutShort {
+    folder: Folder,
+    lender: NodeId,
+    at: Instant,
+}
+
 /// Slows a copy down while this node is busy, whether it sends `bytes` or receives them.
 pub(super) async fn give_way(shared: &Shared, bytes: u64) {
     if shared.scheduler.short_query_delay() > BUSY_QUERY_DELAY {
@@ -43,7 +56,16 @@ pub(super) async fn give_way(shared: &Shared, bytes: u64) {
 pub(super) async fn copy(shared: &Shared, replica: &Replica, folder: Folder, at_least: Commit) -> Result<()> {
     let _turn = shared.builds.acquire().await;
     let mut failures = Vec::new();
-    for lender in lenders(shared, folder.shard) {
+    let expired = replica.cut_short_copy.lock().take_if(|it| it.at.elapsed() > CUT_SHORT_KEPT);
+    if let Some(CutShort { folder, .. }) = expired {
+        let disk = shared.env.disk.clone();
+        shared.env.tasks.blocking(move || disk.remove_dir(folder.unfinished_path())).await?;
+    }
+    // Other replicas have merged their runs into other files.
+    let (mut lenders, last_lender) =
+        (lenders(shared, folder.shard), replica.cut_short_copy.lock().map(|it| it.lender));
+    lenders.sort_by_key(|&lender| Some(lender) != last_lender || shared.peers.is_down(lender));
+    for lender in lenders {
         check_wanted(replica)?;
         let started = Instant::now();
         let _in_use = shared.lenders_in_use.lock().entry(lender).or_default().clone();
@@ -125,11 +147,7 @@ pub(super) async fn copy_from(
     *replica.pin.lock() = Some(shared.log.pin(shard, lent.commit));
     let transfer =
         Transfer { shared, replica, lender, folder, loan: lent.loan, verifies: true, began: Instant::now() };
-    let fetched = async {
-        transfer.begin().await?;
-        transfer.fetch(lent.files).await
-    }
-    .await;
+    let fetched = transfer.fetch_all(lent.files).await;
     shared.env.net.send(lender, GiveBack { shard, loan: lent.loan });
     fetched?;
     // Opening checks the manifest, and that each file is the one that it lists.
@@ -192,10 +210,45 @@ impl Transfer<'_> {
             .await
     }
 
-    /// `files` are names and lengths.
+    /// Fetches a whole checkpoint. For the replica's own shard, it goes on from the last copy that was cut short.
+    async fn fetch_all(&self, mut files: Vec<(String, u64)>) -> Result<()> {
+        let Self { shared, replica, lender, folder, .. } = *self;
+        self.begin().await?;
+        if folder.shard != replica.shard {
+            return self.fetch(files).await;
+        }
+        self.fetch(files.extract_if(.., |(name, _)| name == MANIFEST_FILE).collect()).await?;
+        let (earlier, disk) = (replica.cut_short_copy.lock().take(), shared.env.disk.clone());
+        if let Some(from) = earlier.map(|it| it.folder.unfinished_path()) {
+            let take_over = move || {
+                take_over_copied_files(&disk, &from, &folder.unfinished_path()).and(disk.remove_dir(&from))
+            };
+            shared.env.tasks.blocking(take_over).await?;
+        }
+        let fetched = self.fetch(files).await;
+        // After a fault of this disk or a damaged file, the folder cannot be trusted.
+        if let Err(Error::Unreachable { .. } | Error::Unavailable(_)) = fetched {
+            let (kept, disk) = (shared.new_folder(folder.shard), shared.env.disk.clone());
+            shared
+                .env
+                .tasks
+                .blocking(move || disk.rename(folder.unfinished_path(), kept.unfinished_path()))
+                .await?;
+            *replica.cut_short_copy.lock() = Some(CutShort { folder: kept, lender, at: Instant::now() });
+        }
+        fetched
+    }
+
+    /// `files` are names and lengths. The folder may have the beginnings of some.
     async fn fetch(&self, mut files: Vec<(String, u64)>) -> Result<()> {
-        let (env, disk) = (&self.shared.env, self.shared.env.disk.clone());
-        let free_bytes = env.tasks.blocking(move || disk.free_bytes()).await?;
+        let (env, disk, path) =
+            (&self.shared.env, self.shared.env.disk.clone(), self.folder.unfinished_path());
+        let measure = move || {
+            let lengths =
+                disk.list(&path)?.into_iter().map(|name| disk.open(format!("{path}/{name}"))?.len());
+            Ok::<_, Error>(disk.free_bytes()? + lengths.sum::<Result<u64>>()?)
+        };
+        let free_bytes = env.tasks.blocking(measure).await?;
         let bytes: u64 = files.iter().map(|(_, len)| len).sum();
         if bytes_to_copy(bytes) > free_bytes {
             *self.shared.found_no_room_at.lock() = Some(Instant::now());
@@ -209,12 +262,15 @@ impl Transfer<'_> {
         // Or the largest might be left to travel alone at the end.
         files.sort_by_key(|&(_, len)| Reverse(len));
         // No stream is dropped when another fails. Its call to the disk would go on, and could land in the next try's folder.
-        let failure = OnceLock::new();
+        let failure = Mutex::new(None);
         let fetch = |(name, len): (String, u64)| {
             let failure = &failure;
             async move {
                 if let Err(error) = self.fetch_file(&name, len, failure).await {
-                    failure.get_or_init(|| error);
+                    // It counts even if the lender was lost first, since a failed sync must not be tried again.
+                    let is_own = matches!(error, Error::Disk(_) | Error::Corrupt(_));
+                    let mut failure = failure.lock();
+                    *failure = failure.take().filter(|_| !is_own).or(Some(error));
                 }
             }
         };
@@ -223,19 +279,26 @@ impl Transfer<'_> {
     }
 
     /// It gives up once another stream has set `failure`.
-    async fn fetch_file(&self, name: &str, len: u64, failure: &OnceLock<Error>) -> Result<()> {
+    async fn fetch_file(&self, name: &str, len: u64, failure: &Mutex<Option<Error>>) -> Result<()> {
         let Self { shared, replica, lender, folder, loan, verifies, began } = *self;
         let (tasks, path) = (&shared.env.tasks, format!("{}/{name}", folder.unfinished_path()));
         if name.contains('/') {
             return Err(Error::Corrupt(format!("a checkpoint lists {name}, which is outside its folder")));
         }
-        let check_going_on = || failure.get().cloned().map_or_else(|| check_wanted(replica), Err);
+        let check_going_on = || failure.lock().clone().map_or_else(|| check_wanted(replica), Err);
         check_going_on()?;
         let (disk, created) = (shared.env.disk.clone(), path.clone());
-        let file = Arc::new(tasks.blocking(move || disk.create(created)).await?);
-        let (mut offset, mut synced) = (0, 0);
+        let open = move || {
+            if !disk.exists(&created)? {
+                return Ok((disk.create(created)?, 0));
+            }
+            let file = disk.open(created)?;
+            file.sync().and(file.len()).map(|len| (file, len))
+        };
+        let (file, mut offset) = tasks.blocking(open).await?;
+        let (file, mut synced) = (Arc::new(file), offset);
         while offset < len {
-            // A new loan begins from nothing, so this one is worth more patience the further it has got.
+            // A new loan may have other files, so this one is worth more patience the further it has got.
             let gives_up_at = Instant::now() + (began.elapsed() / 2).min(LOAN_IDLE_MAX);
             let chunk = loop {
                 check_going_on()?;

@@ -85,6 +85,7 @@ pub(super) struct Replica {
     awaited: Mutex<Option<(Commit, Instant)>>,
     /// Keeps the log from being trimmed, from the start of a rebuild until the replica is current.
     pub pin: Mutex<Option<Task<()>>>,
+    pub cut_short_copy: Mutex<Option<super::copy::CutShort>>,
     /// When its files first could not be written, since a store was last opened or flushed.
     pub failing_since: Mutex<Option<Instant>>,
     pub flush_wanted: Notify,
@@ -127,6 +128,7 @@ impl Replica {
             owed_copies: OwedCopies::default(),
             awaited: Mutex::default(),
             pin: Mutex::default(),
+            cut_short_copy: Mutex::default(),
             failing_since: Mutex::default(),
             flush_wanted: Notify::new(),
             compaction_wanted: Notify::new(),

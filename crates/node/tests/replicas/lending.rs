@@ -136,9 +136,8 @@ fn a_copy_ends_although_its_node_is_cut_off_again_and_again() {
     assert_copy_ends_amid_cuts(Duration::from_secs(8));
 }
 
-/// A known issue. The loan lapses, and the next one begins from nothing.
+/// The loan lapses each time.
 #[test]
-#[should_panic(expected = "the copy never ends")]
 fn a_copy_ends_although_its_node_is_cut_off_for_a_minute_again_and_again() {
     assert_copy_ends_amid_cuts(Duration::from_secs(60));
 }
