@@ -586,3 +586,7 @@ They now demand a refusal exactly when a model of the rules does, except in four
 
 Four tests demanded that a frozen node restart a query, which [stand-ins](hedged-calls.md) now prevent. The two of streams in `hedging.rs`, and that of a crowded hedge in `turns.rs`, keep their assertions, with queries whose temporary terms pin them to the frozen node.
 `the_entry_node_learns_which_member_is_frozen` still demands that exactly that member is suspected. It looks one timeout after the query, which now ends sooner than that, and allows no restart as well as one.
+
+## Tests that refused `infer=true`
+
+Three tests sent it as an example of another store's parameter. Since [it is supported](reasoning.md), they send `inference` or `reasoning`, with the same assertions. `tests/tests/reasoning` demands the 400 where `infer` does not apply.

@@ -239,6 +239,26 @@ const checks = {
     }
   },
 
+  async reasoningBelongsToATabAndItsLink(page, open) {
+    const axioms = "<urn:w:Twin> rdfs:subClassOf <urn:w:Sibling>; owl:disjointWith <urn:w:OnlyChild>";
+    const prefixes = "PREFIX rdfs: <http://www.w3.org/2000/01/rdf-schema#> PREFIX owl: <http://www.w3.org/2002/07/owl#>";
+    await send({ update: `${prefixes} INSERT DATA { ${axioms} }` });
+    await page.check("#all-graphs");
+    await run(page, TWINS.replace("Twin", "Sibling"));
+    await outcome(page, "n=0");
+    await page.selectOption("#infer", "true");
+    await page.click("#plan");
+    await outcome(page, "OnlyChild");
+    await page.click(`${TAB} .yasqe_share`);
+    const other = await open(await page.inputValue(".yasqe_sharePopup input"));
+    await other.reload();
+    await other.click(`${TAB} .yasqe_queryButton`);
+    await outcome(other, "n=1");
+    await run(other, "DELETE WHERE { ?s a <urn:w:Sibling> }");
+    await outcome(other, "may only insert");
+    await send({ update: `${prefixes} DELETE DATA { ${axioms} }` });
+  },
+
   async anOutageDecidesNothingAboutTheGraphs(page) {
     let isDown = true;
     await page.route(/sparql\?timeout=10/, (route) => {

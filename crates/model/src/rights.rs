@@ -130,6 +130,18 @@ impl AllowedGraphs {
         others.iter().all(|other| *other == GraphRule::Default || own.iter().any(|rule| rule.covers(other)))
     }
 
+    /// The graphs that both allow.
+    #[must_use]
+    pub fn intersection(&self, other: &Self) -> Self {
+        let (Some(own), Some(others)) = (self.rules(), other.rules()) else {
+            return if self.is_all() { other.clone() } else { self.clone() };
+        };
+        let within = |rules: &[GraphRule], wider: &[GraphRule]| {
+            Vec::from_iter(rules.iter().filter(|rule| wider.iter().any(|it| it.covers(rule))).cloned())
+        };
+        Self::new([within(own, others), within(others, own)].concat())
+    }
+
     pub fn size_bytes(&self) -> usize {
         self.rules().into_iter().flatten().map(GraphRule::size_bytes).sum()
     }

@@ -4,6 +4,7 @@
 //! - `node` then starts the parts.
 //! - `replicas` keeps this node's shards current, and rebuilds them when they are lost or corrupt.
 //! - `query` admits a query, picks its snapshot and replicas, and retries it.
+//! - `inference` reads the axioms for a request with `infer`, and has it rewritten.
 //! - `write` turns quads of terms into a commit.
 //! - `update` runs SPARQL Update on top of queries and writes.
 //! - [`load`] keeps the files of bulk loads until the log adopts them.
@@ -23,6 +24,7 @@ mod hand_over;
 mod history;
 mod hubs;
 mod id_scans;
+mod inference;
 mod late_log;
 pub mod load;
 mod lowering;
@@ -44,6 +46,7 @@ pub use hexad_exec::{AnswerSink, Explain, Federation, StagesSoFar, TagCase};
 pub use hexad_store::Change;
 pub use hexad_store::ChangeCounts;
 pub use history::{Changes, ListedCommit, LogFilter, LogPage, RevertRequest, WrittenGraph};
+pub use inference::{Inference, Inferring};
 pub use late_log::despite_overload;
 pub use lowering::Statement;
 pub use membership::{Bootstrap, Founding, Identity, Recovery, Upgrade, UpgradeConsent, Withdrawn};

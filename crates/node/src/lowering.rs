@@ -8,7 +8,7 @@ use hexad_plan::{Program, RowOrder};
 use hexad_runtime::Tasks;
 use spargebra::Query;
 
-use crate::QueryRequest;
+use crate::{Inferring, QueryRequest};
 
 /// A query, as far as its sender has taken it.
 #[derive(Clone)]
@@ -20,6 +20,8 @@ pub enum Statement {
     Probe(Arc<Query>),
     /// Only for a client that may read all graphs.
     Lowered(Arc<Program>),
+    /// One that is still to be rewritten, at its snapshot.
+    Inferring(Arc<Inferring>),
 }
 
 impl From<Query> for Statement {
@@ -37,6 +39,7 @@ pub(crate) async fn lower(tasks: &Tasks, request: &QueryRequest) -> Result<Arc<P
         Statement::Unordered(query) | Statement::Probe(query) => (query, RowOrder::Any),
         Statement::Lowered(program) if order == RowOrder::Paged => return Ok(program.clone()),
         Statement::Lowered(_) => return Err(Error::Internal("the plan was made for other rights".into())),
+        Statement::Inferring(_) => return Err(Error::Internal("the query has not been rewritten".into())),
     };
     let program = match hexad_plan::lower_if_short(query, order) {
         Some(outcome) => outcome?,

@@ -213,6 +213,7 @@ fn update_request(number: u32, text: &str) -> UpdateRequest {
         rights: GraphRights::all(),
         union_default_graph: false,
         allow_loss: false,
+        inference: None,
         client: "test".into(),
         deadline: Instant::now() + 120 * SECOND,
         held_bytes: 0,

@@ -33,6 +33,7 @@ fn request(text: &str) -> UpdateRequest {
         rights: GraphRights::all(),
         union_default_graph: false,
         allow_loss: false,
+        inference: None,
         client: "test".into(),
         deadline: Instant::now() + Duration::from_secs(60),
         held_bytes: 0,

@@ -24,6 +24,7 @@ async fn keyed_update(node: Arc<Node>, text: &str, key: Option<&str>) -> Result<
         rights: GraphRights::all(),
         union_default_graph: false,
         allow_loss: false,
+        inference: None,
         client: "test".into(),
         deadline: Instant::now() + TIMEOUT,
         held_bytes: 0,

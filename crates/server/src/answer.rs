@@ -268,6 +268,7 @@ pub fn update_request(
         rights: client.graphs.clone(),
         union_default_graph: false,
         allow_loss: false,
+        inference: None,
         client: job.client.to_string(),
         deadline: job.deadline,
         held_bytes: rooms.iter().map(Room::query_pool_bytes).sum(),

@@ -30,6 +30,7 @@ mod gzip;
 mod history;
 mod hosts;
 mod idempotency;
+mod inference;
 mod limits;
 mod listen;
 mod long_documents;

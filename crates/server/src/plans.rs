@@ -45,7 +45,7 @@ impl From<Query> for Parsed {
     }
 }
 
-fn shape_of(query: &Query) -> Arc<Shape> {
+pub fn shape_of(query: &Query) -> Arc<Shape> {
     Arc::new(match query {
         Query::Select { .. } => {
             Shape::Solutions(hexad_sparql::variables(query).iter().map(|name| name.as_str().into()).collect())
@@ -187,7 +187,7 @@ fn if_small<T>(parse: impl FnOnce(Reserve<'_>) -> Option<T>) -> Option<(T, usize
     Some((parsed, reserved_bytes))
 }
 
-fn with_dataset(mut query: Query, given: Option<QueryDataset>) -> Query {
+pub fn with_dataset(mut query: Query, given: Option<QueryDataset>) -> Query {
     let (Query::Select { dataset, .. }
     | Query::Ask { dataset, .. }
     | Query::Construct { dataset, .. }

@@ -8,7 +8,7 @@ use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use hexad_node::{UpdateRequest, Updated, check_rights};
 use hexad_plan::RowOrder;
-use hexad_sparql::{Operation, Update, parse_update_within};
+use hexad_sparql::{Operation, Update, parse_query_within, parse_update_within};
 use spargebra::algebra::QueryDataset;
 use tokio::time::Instant;
 
@@ -16,9 +16,10 @@ use crate::access::Client;
 use crate::answer::{self, Question};
 use crate::idempotency::{ClientKey, Written, contend_once};
 use crate::parameters::{self, Parameters};
+use crate::plans::with_dataset;
 use crate::room::Room;
 use crate::running::{Job, Kind};
-use crate::{Problem, Role, Server, body, conditions, description, outbound, prefixes};
+use crate::{Problem, Role, Server, body, conditions, description, inference, outbound, prefixes};
 
 pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Response, Problem> {
     let client = Client::of(head);
@@ -54,9 +55,13 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
                     return Err(Problem::bad_request(why));
                 }
             };
+            let inference = inference::take(server, &mut parameters)?;
             let (shared, reads_all) = (server.clone(), client.graphs.read.is_all());
             let (query, room) = prefixes::parse(server, client, (text, room), move |text, reserve| {
-                if reads_all {
+                if let Some(inference) = &inference {
+                    let query = parse_query_within(text, Some(&shared.sparql_iri), reserve)?;
+                    Ok(inference::statement(with_dataset(query, dataset.clone()), order, inference.clone()))
+                } else if reads_all {
                     shared.plans.parse(text, &shared.sparql_iri, dataset.clone(), order, reserve)
                 } else {
                     crate::plans::parse_afresh(text, &shared.sparql_iri, dataset.clone(), order, reserve)
@@ -80,14 +85,15 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
                     None => server.settings.union_default_graph,
                 };
                 let allow_loss = parameters.take_spelled_flag("allow-loss")?.unwrap_or(false);
+                let inference = inference::take(server, &mut parameters)?;
                 // An update's answer has no body, so it is as good in any format.
                 parameters.take_formats();
                 parameters.refuse_unsupported_in_update()?;
                 conditions::refuse_unsupported(&head.headers)?;
                 conditions::refuse_conditional(&head.headers, "an update")?;
-                Ok((dataset, is_union, allow_loss))
+                Ok((dataset, is_union, allow_loss, inference))
             };
-            let (dataset, is_union, allow_loss) = match check_parameters() {
+            let (dataset, is_union, allow_loss, inference) = match check_parameters() {
                 Ok(checked) => checked,
                 Err(problem) => return Err(Box::pin(key.refuse_parameters(server, problem)).await),
             };
@@ -98,7 +104,8 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
                 let graphs = dataset.as_ref().map(ToString::to_string).unwrap_or_default();
                 // The log keeps fingerprints, so those of updates without the flag must never change.
                 let kind = if allow_loss { "update with allow-loss" } else { "update" };
-                let key = key.for_request(&[kind, &graphs, &text].map(str::as_bytes)).await?;
+                let kind = kind.to_owned() + &inference::fingerprint(inference.as_ref());
+                let key = key.for_request(&[&kind, &graphs, &text].map(String::as_bytes)).await?;
                 let write = async {
                     let base = server.sparql_iri.clone();
                     let (mut update, room) =
@@ -119,7 +126,8 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
                     let key = key.as_ref().map(|key| key.for_log(false));
                     let rooms = [room, loaded];
                     let request = answer::update_request(&job, &client, update, &rooms, key);
-                    let request = UpdateRequest { union_default_graph: is_union, allow_loss, ..request };
+                    let request =
+                        UpdateRequest { union_default_graph: is_union, allow_loss, inference, ..request };
                     let Updated { commit, counts, .. } = server.node.update_graph(request, None).await?;
                     Ok(Written { commit, was_graph_absent: false, counts, unmapped_keys })
                 };

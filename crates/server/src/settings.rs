@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use hexad_model::{AccessPolicy, OidcProvider, Role};
+use hexad_model::{AccessPolicy, AllowedGraphs, OidcProvider, Role};
 use oxrdf::NamedNode;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer};
 
+use crate::inference;
 use crate::origins::Origins;
 use crate::outbound::{Places, TagCases};
 
@@ -18,6 +19,9 @@ pub struct Settings {
     // that expect a union. See journal/bugs/c1-union-default-graph.md.
     /// Whether a query's default graph is the union of all graphs.
     pub union_default_graph: bool,
+    /// Where `infer` takes its axioms from, for requests without `axioms=`. Each is written as for a token.
+    #[serde(deserialize_with = "inference::setting")]
+    pub axiom_graphs: AllowedGraphs,
     /// For requests without `timeout=`.
     #[serde(with = "humantime_serde")]
     pub timeout: Duration,
@@ -111,6 +115,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             union_default_graph: false,
+            axiom_graphs: inference::default_graph(),
             timeout: Duration::from_secs(60),
             slow_query: Duration::from_secs(1),
             patience: Duration::from_secs(30),

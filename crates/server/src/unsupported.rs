@@ -1,7 +1,7 @@
 //! Parameters and headers that would change what a request means, and that we would otherwise ignore.
 //!
 //! Clients add parameters of their own, such as a cache buster, so an unknown one is no error. But an answer that
-//! ignores `infer=true` is wrong, and an update that ignores `dry-run` does damage. These lists hold our own
+//! ignores `reasoning=true` is wrong, and an update that ignores `dry-run` does damage. These lists hold our own
 //! parameters, which a handler takes where they apply, and those of other stores. Names are compared by their letters
 //! alone, and in the singular, so a misspelling of one of ours is refused too.
 
@@ -24,8 +24,8 @@ const OFF: &[&str] = &["false", "0", "off", "no", "none"];
 const EMPTY: &[&str] = &[""];
 
 const LATEST: &str = "leave it out to use the latest commit. A query or GET /store reads an earlier one with at=COMMIT or at=TAG";
-const STORED: &str = "leave it out to match only stored triples, and follow hierarchies with a path such as \
-                      rdf:type/rdfs:subClassOf*";
+const STORED: &str = "leave it out to match only stored triples. A query or an update at /sparql also matches what \
+                      follows from the ontology with infer=true, and `axioms` names its graphs";
 const ONE_DATASET: &str = "a cluster has one dataset; choose its graphs with default-graph-uri, named-graph-uri or \
                            union-default-graph in a query, using-graph-uri or using-named-graph-uri in an update, and \
                            graph or default at /store";
@@ -72,7 +72,12 @@ const FAMILIES: &[Family] = &[
         neutral: OFF,
         way_on: STORED,
     },
-    Family { names: &["schema", "rule", "rulebase"], stems: &["ruleset"], neutral: EMPTY, way_on: STORED },
+    Family {
+        names: &["axiom", "schema", "rule", "rulebase"],
+        stems: &["ruleset"],
+        neutral: EMPTY,
+        way_on: STORED,
+    },
     Family {
         names: &["union-default-graph", "union-graph", "union", "default"],
         stems: &[],
@@ -193,6 +198,11 @@ pub fn way_around_in_update(name: &str, value: &str) -> Option<&'static str> {
 pub fn is_harmless(name: &str, value: &str) -> bool {
     let is_switched_off = |family: &Family| family.neutral == OFF && is_among(value, OFF);
     name == "_" || is_listed(&normalized(name), HARMLESS) || family_of(name).is_some_and(is_switched_off)
+}
+
+/// Whether a parameter with this `value` asks for nothing.
+pub fn is_off(value: &str) -> bool {
+    is_among(value, OFF)
 }
 
 /// Fails if a header asks for other data than the request would get.

@@ -4,7 +4,7 @@
 // but only at this address. The tab has it too, so its promise holds if another has learnt the outcome.
 // A commit goes into the note and stays a while, since the page that got the answer may have been on its way out.
 
-/** @typedef {{ key: string, sentAtMs: number, sender: string, allowsLoss?: boolean, commit?: string, answeredAtMs?: number }} Sending */
+/** @typedef {{ key: string, sentAtMs: number, sender: string, allowsLoss?: boolean, infer?: string, commit?: string, answeredAtMs?: number }} Sending */
 
 /** Runs that follow each other within the time of a double click are one wish. */
 const DOUBLE_CLICK_MS = 500;
@@ -91,16 +91,16 @@ export class SentUpdates {
   /**
    * Chooses the key for a run, which is in doubt until `settle` is called. A run that might apply the update twice is first
    * held back once, with a `warning`.
-   * @param {string} text @param {string} token @param {boolean} allowsLoss
+   * @param {string} text @param {string} token @param {boolean} allowsLoss @param {string} infer
    */
-  begin(text, token, allowsLoss) {
+  begin(text, token, allowsLoss, infer) {
     removeOldNotes();
     const [name, atMs, sender] = [noteName(text), performance.now(), fingerprint(token)];
     const stored = readNote(name);
     const doubtful = this.#inDoubt.get(name) ?? (stored?.commit ? null : stored);
     const twin = this.#last?.name === name && atMs - this.#last.atMs < DOUBLE_CLICK_MS ? this.#last : undefined;
     const earlier = doubtful ?? twin?.sending;
-    const sending = earlier ?? { key: crypto.getRandomValues(new Uint32Array(4)).join("-"), sentAtMs: Date.now(), sender, allowsLoss };
+    const sending = earlier ?? { key: crypto.getRandomValues(new Uint32Array(4)).join("-"), sentAtMs: Date.now(), sender, allowsLoss, infer };
 
     let warning = "";
     if (doubtful && (Date.now() - doubtful.sentAtMs >= KEY_LIFETIME_MS || doubtful.sender !== sender)) warning = KEY_IS_VOID;
@@ -124,7 +124,8 @@ export class SentUpdates {
       else localStorage.removeItem(name);
     };
     const { key, sentAtMs } = sending;
-    const run = { isRepeat: Boolean(earlier), wasInDoubt: Boolean(doubtful), isSameRequest: allowsLoss === Boolean(sending.allowsLoss) };
+    const isSameRequest = allowsLoss === Boolean(sending.allowsLoss) && infer === (sending.infer ?? "");
+    const run = { isRepeat: Boolean(earlier), wasInDoubt: Boolean(doubtful), isSameRequest };
     return { key, sentAtMs, ...run, allowsLoss, doubt: doubtOf(sending), settle };
   }
 }

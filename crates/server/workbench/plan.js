@@ -20,6 +20,8 @@ export class PlanView {
     // A word joiner keeps a line from breaking after a variable's question mark.
     const step = (text) => element("div", {}, element("code", {}, short(text).replaceAll("?", "?\u2060")));
     this.yasr.resultsEl.append((answer.totals ? drawAnalysis : drawPlan)(answer, step));
+    const ignored = answer.inference?.not_honoured ?? [];
+    if (ignored.length) this.yasr.resultsEl.append(table("", ["Axiom that infers nothing", "Why"], ignored.map((it) => [step(it.axiom), it.why])));
   }
 }
 

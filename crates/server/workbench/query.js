@@ -9,7 +9,7 @@ import { earlierOutcome, isOvertaken, noteCommit, SentUpdates } from "./keys.js"
 import { showLongAnswers } from "./long-answer.js";
 import { byId, count, currentToken, element, sparql } from "./page.js";
 import { PlanView } from "./plan.js";
-import { readsAllGraphs, settingsOf, settledParameters, showSettings, takeAllowLoss } from "./settings.js";
+import { inferenceOf, readsAllGraphs, settingsOf, settledParameters, showSettings, takeAllowLoss } from "./settings.js";
 import { curlCommand, shareableLink } from "./sharing.js";
 import { filterByNames, measureWhenShown, sortByValue } from "./table.js";
 import { declared, examples, storedPrefixes } from "./vocabulary.js";
@@ -96,7 +96,8 @@ export function checkEditors() {
 export function openTab(name, value, asked = {}) {
   const textOf = (tab) => tab.getYasqe()?.getValue() ?? tab.getPersistedJson().yasqe.value;
   const fits = (settings) =>
-    (asked.allGraphs === undefined || asked.allGraphs === readsAllGraphs(settings)) && settings.anyOrder === Boolean(asked.anyOrder);
+    (asked.allGraphs === undefined || asked.allGraphs === readsAllGraphs(settings)) && settings.anyOrder === Boolean(asked.anyOrder) &&
+    settings.infer === (asked.infer ?? "");
   const same = yasgui.persistentConfig.getTabs().find((id) => textOf(yasgui.getTab(id)) === value && fits(settingsOf(yasgui.getTab(id))));
   if (same) yasgui.selectTabId(same);
   else {
@@ -240,10 +241,12 @@ async function sendQuery(request) {
 async function sendUpdate({ text, parameters, signal, settings, wantsLoss }, updates) {
   if (parameters) return notice("Only a query can be planned or analyzed. The update was not sent.");
   const token = currentToken();
-  const { warning, key, sentAtMs, isRepeat, wasInDoubt, isSameRequest, allowsLoss, doubt, settle } = updates.begin(text, token, wantsLoss);
+  const { warning, key, sentAtMs, isRepeat, wasInDoubt, isSameRequest, allowsLoss, doubt, settle } =
+    updates.begin(text, token, wantsLoss, settings.infer);
   if (warning) return notice(`The update was not sent. ${warning}`);
   try {
-    const { headers } = await sparql(text, { kind: "update", parameters: allowsLoss ? "allow-loss=true" : "", key, signal });
+    const options = [allowsLoss && "allow-loss=true", inferenceOf(settings)].filter(Boolean).join("&");
+    const { headers } = await sparql(text, { kind: "update", parameters: options, key, signal });
     const commit = headers.get("Hexad-Commit");
     if (commit === null) throw new Error("The answer names no commit, so it is not from hexad.");
     settle(commit);

@@ -1,18 +1,19 @@
-// The boxes above the editor. "All graphs" and "Any order" belong to one of its tabs, and are kept and shared with that tab's
-// text. "Allow loss" belongs to the next run alone.
+// The boxes above the editor. "All graphs", "Any order" and reasoning belong to one of its tabs, and are kept and shared with that
+// tab's text. "Allow loss" belongs to the next run alone.
 
 import { byId } from "./page.js";
 import { ALL_GRAPHS, ANY_ORDER, select } from "./reading.js";
 
-/** `allGraphs` is null until somebody has chosen. @typedef {{ allGraphs: boolean | null, anyOrder: boolean }} Settings */
+/** `allGraphs` is null until somebody has chosen. @typedef {{ allGraphs: boolean | null, anyOrder: boolean, infer: string }} Settings */
 
 const [allGraphsBox, anyOrderBox, allowLossBox] =
   ["all-graphs", "any-order", "allow-loss"].map((id) => /** @type {HTMLInputElement} */ (byId(id)));
+const inferList = /** @type {HTMLSelectElement} */ (byId("infer"));
 /** The user's latest choice of "All graphs", with which new tabs begin. */
 const LAST_CHOICE = "all-graphs";
 
 /** @returns {Settings} */
-const newSettings = () => ({ allGraphs: JSON.parse(localStorage.getItem(LAST_CHOICE) ?? "null"), anyOrder: false });
+const newSettings = () => ({ allGraphs: JSON.parse(localStorage.getItem(LAST_CHOICE) ?? "null"), anyOrder: false, infer: "" });
 
 /** By YASGUI's tab. @type {WeakMap<object, Settings>} */
 const byTab = new WeakMap();
@@ -47,6 +48,7 @@ export const readsAllGraphs = ({ allGraphs }) => allGraphs ?? looksEmpty;
 function drawBoxes() {
   allGraphsBox.checked = readsAllGraphs(shown) ?? false;
   anyOrderBox.checked = shown.anyOrder;
+  inferList.value = shown.infer;
 }
 
 allGraphsBox.onchange = () => {
@@ -56,6 +58,10 @@ allGraphsBox.onchange = () => {
 };
 anyOrderBox.onchange = () => {
   shown.anyOrder = anyOrderBox.checked;
+  onChange();
+};
+inferList.onchange = () => {
+  shown.infer = inferList.value;
   onChange();
 };
 
@@ -84,7 +90,11 @@ export function guessAnew() {
 }
 
 /** @param {Settings} settings */
-export const parametersOf = (settings) => [readsAllGraphs(settings) && ALL_GRAPHS, settings.anyOrder && ANY_ORDER].filter(Boolean).join("&");
+export const inferenceOf = ({ infer }) => infer && `infer=${infer}`;
+
+/** @param {Settings} settings */
+export const parametersOf = (settings) =>
+  [readsAllGraphs(settings) && ALL_GRAPHS, settings.anyOrder && ANY_ORDER, inferenceOf(settings)].filter(Boolean).join("&");
 
 /** No query runs before it is known which graphs it reads. A tab that has read all of them goes on doing so. @param {Settings} settings */
 export async function settledParameters(settings) {
@@ -104,12 +114,13 @@ export async function settledParameters(settings) {
 
 /** What a link says of the settings. @param {Settings} settings */
 export function toLink(settings) {
-  const allGraphs = readsAllGraphs(settings);
-  return { ...(allGraphs !== undefined && { "all-graphs": `${allGraphs}` }), ...(settings.anyOrder && { order: "any" }) };
+  const [allGraphs, { infer }] = [readsAllGraphs(settings), settings];
+  return { ...(allGraphs !== undefined && { "all-graphs": `${allGraphs}` }), ...(settings.anyOrder && { order: "any" }), ...(infer && { infer }) };
 }
 
 /** @type {(address: URLSearchParams) => Partial<Settings>} */
 export const fromLink = (address) => ({
   ...(address.has("all-graphs") && { allGraphs: address.get("all-graphs") === "true" }),
   anyOrder: address.get("order") === "any",
+  infer: ["true", "relations"].find((value) => value === address.get("infer")) ?? "",
 });

@@ -1,6 +1,6 @@
 // The editor's link and curl command. YASGUI's own know nothing of the tab's settings, on which an answer depends.
 
-import { parametersOf, settingsOf, toLink } from "./settings.js";
+import { inferenceOf, parametersOf, settingsOf, toLink } from "./settings.js";
 
 /** @param {string} text */
 const forShell = (text) => `'${text.replaceAll("'", "'\\''")}'`;
@@ -14,7 +14,7 @@ export function shareableLink() {
 /** @param {any} tab */
 export function curlCommand(tab) {
   const [kind, url] = [tab.getYasqe().getQueryMode(), new URL("sparql", location.href)];
-  if (kind === "query") url.search = parametersOf(settingsOf(tab));
+  url.search = (kind === "query" ? parametersOf : inferenceOf)(settingsOf(tab));
   // Its field has one line, so the text is encoded here and not by curl.
   return `curl ${forShell(url.href)} --data ${forShell(`${new URLSearchParams({ [kind]: tab.getYasqe().getValue() })}`)}`;
 }

@@ -13,6 +13,7 @@ mod float_sum;
 mod ordinal;
 mod parse;
 mod remote_blank;
+mod repetition;
 mod sort_key;
 mod update;
 mod value;
@@ -20,7 +21,7 @@ mod xpath;
 
 pub use aggregate::{Accumulator, AggregateKind};
 pub use eval::{Context, Evaluator, Math, Row, Toll};
-pub use expr::{Comparison, Expr, Function, Scope, operands};
+pub use expr::{Comparison, Expr, Function, Scope, operands, operands_mut};
 pub use ordinal::{compare_ids, ordinal, ranges_within};
 pub use parse::{
     DEPTH_MAX, Declarations, Parameterised, Reserve, check_graph_name, check_prefix_name, is_hidden,
@@ -28,6 +29,7 @@ pub use parse::{
     placeholder, service_text, undeclared_prefixes, variables,
 };
 pub use remote_blank::RemoteBlanks;
+pub use repetition::Repetition;
 pub use sort_key::{compare_head, sort_key};
 pub use update::{Operation, Transfer, Update};
 pub use value::{Arithmetic, Computed, STRING_BYTES_MAX, is_ill_typed};

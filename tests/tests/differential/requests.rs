@@ -388,7 +388,7 @@ impl<'a> Session<'a> {
             (0, Some((key, _))) if write.outcome.is_ok() => (Some(key), None, Some(422)),
             (1, _) => (
                 None,
-                [("explain", "plan"), ("infer", "true"), ("default-graph-uri", "urn:g")]
+                [("explain", "plan"), ("reasoning", "true"), ("default-graph-uri", "urn:g")]
                     .choose(&mut self.random),
                 Some(400),
             ),

@@ -70,6 +70,7 @@ pub async fn send(cluster: &Cluster, number: usize, id: NodeId) -> bool {
                     rights,
                     union_default_graph: false,
                     allow_loss: false,
+                    inference: None,
                     client,
                     deadline,
                     held_bytes: 0,

@@ -291,6 +291,7 @@ impl Disaster<'_> {
                 rights: GraphRights::all(),
                 union_default_graph: false,
                 allow_loss: false,
+                inference: None,
                 client: "writer".into(),
                 deadline: Instant::now() + TIMEOUT,
                 held_bytes: 0,

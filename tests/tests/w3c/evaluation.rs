@@ -78,7 +78,7 @@ pub fn query(suite: &Suite, test: &Node, endpoint: &Endpoint) -> Result<()> {
             quads.extend(named_graph(suite, name.as_str(), name.as_str())?);
         }
     }
-    endpoint.replace_contents(&quads)?;
+    Endpoint::new(&endpoint.url).replace_contents(&quads)?;
 
     // Each answer is asked for in the format of its expected result.
     let accept = match result.text().rsplit('.').next().unwrap_or_default() {

@@ -19,8 +19,8 @@ use hexad_tests::answers::Endpoint;
 use manifest::{MF, Node, Suite};
 
 const MANIFESTS: [&str; 2] = ["sparql10/manifest.ttl", "sparql11/manifest-all.ttl"];
-/// Entailment regimes are a specification of their own, which a store need not implement.
-const OUT_OF_SCOPE: &str = "sparql11/entailment/manifest.ttl";
+/// These tests run with `infer=true`.
+const ENTAILMENT: &str = "sparql11/entailment/";
 
 /// How a test's name begins, and why it cannot pass.
 const SKIPS: &[(&str, &str)] = &[
@@ -30,6 +30,28 @@ const SKIPS: &[(&str, &str)] = &[
     ),
     ("sparql11/csv-tsv-res/tsv03", "expects a stored 1.0E6 back as 1.0e6, where csv03 expects it unchanged"),
 ];
+
+/// The tests of entailment that need more than the rules of `infer=true`, and what that is.
+const BEYOND_THE_RULES: &[(&str, &str)] = &[
+    ("parent3 parent4 parent5 parent6 parent7 parent8 parent9 parent10", "restrictions as classes"),
+    (
+        "simple1 simple2 simple3 simple4 simple5 simple6 simple7 simple8",
+        "intersections, unions and restrictions",
+    ),
+    ("paper-sparqldl-Q2 paper-sparqldl-Q3", "intersections and complements"),
+    ("paper-sparqldl-Q1 sparqldl-11 sparqldl-12", "owl:Thing or owl:Nothing"),
+    ("sparqldl-10 sparqldl-13", "owl:sameAs"),
+    ("sparqldl-02 sparqldl-03", "that a class which no hierarchy mentions is its own subclass"),
+    ("rdf01", "that every predicate is an rdf:Property"),
+    ("rif01 rif03 rif04 rif06", "rules in RIF"),
+];
+
+fn reason_to_skip(name: &str) -> Option<String> {
+    let is_among = |names: &str| names.split(' ').any(|it| name.strip_prefix(ENTAILMENT) == Some(it));
+    let beyond =
+        BEYOND_THE_RULES.iter().find(|(names, _)| is_among(names)).map(|(_, what)| format!("needs {what}"));
+    beyond.or(SKIPS.iter().find(|(start, _)| name.starts_with(start)).map(|&(_, reason)| reason.into()))
+}
 
 #[derive(Default)]
 struct Counts {
@@ -51,17 +73,18 @@ fn the_w3c_suites_pass() -> Result<()> {
     let suite = Suite::new(checkout.as_ref(), cluster.url(1));
     let mut kinds: BTreeMap<String, Counts> = BTreeMap::new();
     let mut nodes = (1..=6).cycle();
-    for (name, test) in suite.tests(&MANIFESTS, OUT_OF_SCOPE)? {
+    for (name, test) in suite.tests(&MANIFESTS)? {
         if !name.contains(&only) {
             continue;
         }
-        let endpoint = Endpoint::new(cluster.url(nodes.next().unwrap_or(1)));
+        let parameters = if name.starts_with(ENTAILMENT) { "infer=true" } else { "" };
+        let endpoint = Endpoint { parameters, ..Endpoint::new(cluster.url(nodes.next().unwrap_or(1))) };
         let kind = test.kind().trim_start_matches(MF).trim_end_matches("11").to_owned();
         let outcome = run(&suite, &kind, &test, &endpoint);
         let counts = kinds.entry(kind).or_default();
-        match (outcome, SKIPS.iter().find(|(start, _)| name.starts_with(start))) {
+        match (outcome, reason_to_skip(&name)) {
             (Ok(()), None) => counts.passed += 1,
-            (Err(_), Some((_, reason))) => {
+            (Err(_), Some(reason)) => {
                 println!("skipped {name}: {reason}");
                 counts.skipped += 1;
             }

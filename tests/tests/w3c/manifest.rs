@@ -57,13 +57,10 @@ impl Suite {
     }
 
     /// The tests of these manifests and all that they include, each named by its folder and its fragment.
-    pub fn tests(&self, manifests: &[&str], except: &str) -> Result<Vec<(String, Node)>> {
+    pub fn tests(&self, manifests: &[&str]) -> Result<Vec<(String, Node)>> {
         let mut pending: Vec<_> = manifests.iter().rev().map(|path| [PUBLISHED_AT, path].concat()).collect();
         let mut tests = Vec::new();
         while let Some(iri) = pending.pop() {
-            if iri.ends_with(except) {
-                continue;
-            }
             let folder = iri[PUBLISHED_AT.len()..].rsplit_once('/').unwrap_or_default().0;
             for manifest in Node::instances(self.quads(&iri)?, "mf:Manifest") {
                 pending.extend(

@@ -277,7 +277,7 @@ fn a_parameter_that_would_change_the_meaning_is_refused_and_others_are_ignored()
     let update = || cluster.update_request(1, "INSERT DATA { <urn:s> <urn:p> 1 }");
     let get = || cluster.request(1, "GET", GRAPH);
     let meaningful = [
-        "infer=true",
+        "inference=true",
         "reasoning=1",
         "includeInferred=true",
         "at=999999",

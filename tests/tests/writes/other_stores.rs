@@ -89,7 +89,7 @@ fn asking_for_the_past_for_inference_or_for_another_dataset_is_refused() {
             "latest commit",
         ),
         (
-            "infer useReasoning default-rulesets entailmentRegime",
+            "inference useReasoning default-rulesets entailmentRegime",
             "SD-Connection-String X-Reasoning",
             "stored triples",
         ),

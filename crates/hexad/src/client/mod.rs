@@ -2,6 +2,7 @@
 
 mod bulk;
 mod cut_off;
+mod inference;
 pub mod log;
 pub mod prefix;
 pub mod purge;

@@ -5,6 +5,7 @@ use std::io::{IsTerminal, Write};
 use anyhow::{Context, Result};
 use reqwest::header::{ACCEPT, CONTENT_TYPE};
 
+use super::inference::Inference;
 use super::text::Text;
 use super::{Endpoint, checked, rows};
 
@@ -37,6 +38,8 @@ pub struct Args {
     /// Take rows as they are found. A failure then leaves a part of the answer, and the exit status says so
     #[arg(long)]
     stream: bool,
+    #[command(flatten)]
+    inference: Inference,
     #[command(flatten)]
     endpoint: Endpoint,
 }
@@ -81,7 +84,7 @@ async fn print_answer(args: &Args, text: String) -> Result<()> {
         .header(ACCEPT, format.accept()))
     .query(&[("explain", &args.explain), ("at", &args.at), ("order", &args.order)])
     .query(&[("stream", args.stream)]);
-    let mut response = checked(request.send().await?, &text).await?;
+    let mut response = checked(args.inference.add_to(request).send().await?, &text).await?;
     // A proxy's own page must not be printed as the answer.
     anyhow::ensure!(
         response.headers().contains_key("hexad-commit"),

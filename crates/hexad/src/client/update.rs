@@ -8,6 +8,7 @@ use hexad_load::{OUTCOME_UNKNOWN, SIGNAL_SPREAD_TIME};
 use hexad_model::{NEW_KEY_HEADER, RECOVERY_AGE_HEADER, REFUSED_HEADER};
 use reqwest::{RequestBuilder, StatusCode};
 
+use super::inference::Inference;
 use super::text::{Origin, Text};
 use super::{Endpoint, checked, cut_off};
 
@@ -27,6 +28,8 @@ pub struct Args {
     /// Let the update remove triples although one of its sources is missing or empty
     #[arg(long)]
     allow_loss: bool,
+    #[command(flatten)]
+    inference: Inference,
     /// Sent again with the same key within ten minutes, the update is applied once [default: a random one]
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
@@ -74,7 +77,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         cut_off::refuse_removal(&text)?;
     }
     let request = args.endpoint.post_sparql("application/sparql-update", &text, args.text.timeout)?;
-    let request = request.query(&[("allow-loss", args.allow_loss.then_some(true))]);
+    let request = args.inference.add_to(request).query(&[("allow-loss", args.allow_loss.then_some(true))]);
     write(&args.endpoint, request, &text, args.text.timeout, args.idempotency_key).await
 }
 

@@ -16,6 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::{BoxFuture, Either, MaybeDone, maybe_done, select};
 use hexad_exec::{
     AnswerSink, Engine, Explain, Federation, Host, Limits, Overlay, SharedOverlay, StagesSoFar, Stake,
@@ -216,18 +217,26 @@ impl Node {
         new_sink: impl Fn() -> Result<S>,
     ) -> Result<Answer<S>> {
         let deadline = request.deadline.min(Instant::now() + self.settings().query_time_max);
-        timeout_at(
-            deadline,
-            Box::pin(self.admit_and_run(confirmed, stages_so_far, &request, deadline, new_sink)),
-        )
-        .await
-        .unwrap_or_else(|_| Err(self.out_of_time("the query ran out of time")))
+        let run = match &request.query {
+            Statement::Inferring(it) => {
+                Box::pin(self.infer(confirmed, stages_so_far, (&request, it), deadline, &new_sink))
+                    .left_future()
+            }
+            _ => Box::pin(self.admit_and_run(confirmed, stages_so_far, &request, deadline, &new_sink))
+                .right_future(),
+        };
+        timeout_at(deadline, run).await.unwrap_or_else(|_| Err(self.out_of_time("the query ran out of time")))
     }
 
     /// Fails if the `query` of `client` would be refused anyway, or without one, if any would.
     pub fn check_door(&self, client: &str, query: Option<&Statement>) -> Result<()> {
         let program = match query {
-            Some(Statement::Parsed(_) | Statement::Unordered(_) | Statement::Probe(_)) => return Ok(()),
+            Some(
+                Statement::Parsed(_)
+                | Statement::Unordered(_)
+                | Statement::Probe(_)
+                | Statement::Inferring(_),
+            ) => return Ok(()),
             Some(Statement::Lowered(program)) => Some(program),
             None => None,
         };
@@ -235,7 +244,7 @@ impl Node {
         self.queries.admission.check_door(ClientKey::of(client), shape, &self.queries.scheduler)
     }
 
-    async fn admit_and_run<S: AnswerSink>(
+    pub(crate) async fn admit_and_run<S: AnswerSink>(
         &self,
         confirmed: Option<Confirmation>,
         stages_so_far: Option<Arc<StagesSoFar>>,
@@ -392,6 +401,7 @@ impl Node {
     pub(crate) fn forget_cached_terms(&self) {
         self.queries.engine.forget_terms();
         self.dictionary.forget_terms();
+        self.ontologies.forget();
     }
 
     /// Lets `SERVICE` reach other endpoints. Only the first call counts.

@@ -18,6 +18,7 @@ use spargebra::term::Variable;
 use super::changes::{Allowance, Changes};
 use super::reads::{Domain, End, Graphs, Read};
 use super::{UpdateRequest, rights};
+use crate::inference::Reader;
 use crate::{
     Answer, AnswerSink, Explain, Node, Placeholders, QueryRequest, ReadScope, SnapshotChoice, Statement,
 };
@@ -124,9 +125,20 @@ impl<'a> View<'a> {
             pattern = GraphPattern::Slice { inner: Box::new(pattern), start: 0, length: limit };
         }
         let (dataset, base_iri) = (self.dataset.cloned(), self.base_iri.cloned());
-        let request = QueryRequest {
+        self.node.query(self.request_for(Query::Select { dataset, pattern, base_iri }), new_sink).await
+    }
+
+    /// For the axioms that it holds.
+    pub fn reader(&self) -> Reader<'a> {
+        let request =
+            self.request_for(Query::Ask { dataset: None, pattern: GraphPattern::default(), base_iri: None });
+        Reader { node: self.node, request, latest: self.at, commit: self.at.commit }
+    }
+
+    fn request_for(&self, query: Query) -> QueryRequest {
+        QueryRequest {
             id: self.request.id,
-            query: (self.statement)(Arc::new(Query::Select { dataset, pattern, base_iri })),
+            query: (self.statement)(Arc::new(query)),
             union_default_graph: false,
             deadline: self.request.deadline,
             explain: Explain::No,
@@ -139,8 +151,7 @@ impl<'a> View<'a> {
             overlay: self.overlay.clone(),
             held_bytes: self.request.held_bytes,
             held_up: Duration::ZERO,
-        };
-        self.node.query(request, new_sink).await
+        }
     }
 
     /// The patterns for the log to check, each narrowed to its domain if that is small.

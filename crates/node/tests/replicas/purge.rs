@@ -32,6 +32,7 @@ pub async fn update(node: &Arc<Node>, text: &str) -> Result<Commit> {
         rights,
         union_default_graph: false,
         allow_loss: false,
+        inference: None,
         client,
         deadline: deadline(),
         held_bytes: 0,

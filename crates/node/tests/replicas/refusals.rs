@@ -95,6 +95,7 @@ fn a_write_whose_precondition_failed_is_not_recovered() {
                 rights: GraphRights::all(),
                 union_default_graph: false,
                 allow_loss: false,
+                inference: None,
                 client: "writer".into(),
                 deadline: Instant::now() + 30 * SECOND,
                 held_bytes: 0,

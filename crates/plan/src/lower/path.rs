@@ -1,6 +1,7 @@
 //! Lowers [property paths](https://www.w3.org/TR/sparql11-query/#propertypaths) to joins, unions and closures.
 
 use hexad_model::Result;
+use hexad_sparql::Repetition;
 use oxrdf::Variable;
 use spargebra::algebra::{Expression, Function, PropertyPathExpression as Path};
 
@@ -46,6 +47,26 @@ impl Lowering {
                 })))
             }
         })
+    }
+
+    pub(super) fn repetition(&mut self, path: &Repetition<'_>) -> Result<Plan> {
+        let (subject, object) = (self.slot(path.subject), self.slot(path.object));
+        let (from, to) = (self.fresh(), self.fresh());
+        let outer =
+            std::mem::replace(&mut self.scope, Repetition::ends().into_iter().zip([from, to]).collect());
+        let step = self.pattern(path.step)?;
+        self.scope = outer;
+        Ok(Plan::new(Kind::Closure(Box::new(Closure {
+            subject,
+            object,
+            graph: self.graph,
+            step,
+            from,
+            to,
+            zero_steps: path.zero_steps,
+            ends_are_nodes: false,
+            many_steps: path.many_steps,
+        }))))
     }
 
     /// Any number of steps, along any predicate, each of which ends at a blank node.

@@ -70,6 +70,7 @@ fn printed(parsed: Result<Parsed>) -> String {
                 Arc::new(hexad_plan::lower(&query, RowOrder::Any, Arc::default())?)
             }
             Statement::Lowered(program) => program,
+            Statement::Inferring(_) => unreachable!("the cache holds no such statement"),
         };
         let hexad_plan::Program {
             select,

@@ -7,7 +7,7 @@ pub(super) fn refusal_of_comments(comments: &str) -> Option<&'static str> {
         let mut words = line.trim_start().strip_prefix("#pragma")?.split_whitespace();
         match (words.next()?, words.next()?) {
             ("reasoning", value) if !["off", "false"].iter().any(|it| value.eq_ignore_ascii_case(it)) => {
-                Some("`#pragma reasoning` is an option of Stardog; hexad infers nothing, so leave it out")
+                Some("`#pragma reasoning` is an option of Stardog; leave it out, and send infer=true")
             }
             ("describe.strategy", _) => {
                 Some("`#pragma describe.strategy` is an option of Stardog; use CONSTRUCT")

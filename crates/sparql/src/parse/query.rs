@@ -541,16 +541,7 @@ fn variables_mut(mut unread: Vec<&mut Expression>) -> Vec<&mut Variable> {
     while let Some(expression) = unread.pop() {
         match expression {
             E::Variable(variable) | E::Bound(variable) => variables.push(variable),
-            E::NamedNode(_) | E::Literal(_) | E::Exists(_) => {}
-            E::UnaryPlus(a) | E::UnaryMinus(a) | E::Not(a) => unread.push(a),
-            E::Or(a, b) | E::And(a, b) | E::Equal(a, b) | E::SameTerm(a, b) => unread.extend([&mut **a, b]),
-            E::Greater(a, b) | E::GreaterOrEqual(a, b) => unread.extend([&mut **a, b]),
-            E::Less(a, b) | E::LessOrEqual(a, b) => unread.extend([&mut **a, b]),
-            E::Add(a, b) | E::Subtract(a, b) => unread.extend([&mut **a, b]),
-            E::Multiply(a, b) | E::Divide(a, b) => unread.extend([&mut **a, b]),
-            E::If(a, b, c) => unread.extend([&mut **a, b, c]),
-            E::In(a, list) => unread.extend(list.iter_mut().chain([&mut **a])),
-            E::Coalesce(list) | E::FunctionCall(_, list) => unread.extend(list),
+            _ => unread.extend(crate::operands_mut(expression)),
         }
     }
     variables

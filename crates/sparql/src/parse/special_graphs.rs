@@ -15,8 +15,7 @@ const DEFAULT: &str =
     "for the default graph, name no graph, or write DEFAULT in an update and ?default at /store";
 const UNION: &str =
     "for the union of all graphs, name no graph and send union-default-graph=true, or use GRAPH ?g";
-const INFERENCE: &str =
-    "hexad infers nothing; for all stored triples, name no graph and send union-default-graph=true";
+const INFERENCE: &str = "hexad infers nothing unless you send infer=true; for all stored triples, name no graph and send union-default-graph=true";
 
 /// The IRI, or its start and a `*`; whose it is; and what to do instead.
 const SPECIAL_GRAPHS: &[(&str, &str, &str)] = &[

@@ -1,0 +1,181 @@
+//! Reads an ontology at a request's snapshot, and has the request [rewritten](hexad_infer) by it.
+//!
+//! The axioms are read by ordinary queries with the client's rights, so one in a hidden graph infers nothing. The
+//! rewritten query is an ordinary one too.
+
+mod cache;
+mod reader;
+mod rewriting;
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use hexad_exec::{AnswerSink, Explain, StagesSoFar};
+use hexad_infer::axioms::{self, Ignored};
+use hexad_model::{AllowedGraphs, Error, GraphRule, Result, SnapshotName};
+use hexad_plan::RowOrder;
+use hexad_runtime::{Pool, Reservation};
+use serde_json::{Value, json};
+use spargebra::Query;
+use tokio::time::Instant;
+
+use self::cache::Known;
+pub(crate) use self::cache::Ontologies;
+pub(crate) use self::reader::Reader;
+pub(crate) use self::rewriting::{Expanded, Rewriting};
+use crate::{Answer, Confirmation, Node, QueryRequest, SnapshotChoice, Statement};
+
+/// What a request asks to be inferred.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Inference {
+    /// The graphs that the axioms come from, as far as the client may read them.
+    pub axioms: AllowedGraphs,
+    /// Whether `owl:someValuesFrom` restrictions read as edges between classes.
+    pub reads_relations: bool,
+}
+
+impl Inference {
+    pub(crate) fn has_only_default_graph(&self) -> bool {
+        self.axioms.rules() == Some(&[GraphRule::Default])
+    }
+}
+
+/// A query that also matches what follows from the axioms.
+pub struct Inferring {
+    pub query: Query,
+    pub order: RowOrder,
+    pub inference: Inference,
+}
+
+struct Prepared<'a> {
+    reader: Reader<'a>,
+    /// With the rewritten query.
+    request: QueryRequest,
+    /// What `explain` is to say of the axioms.
+    ignored: Option<Value>,
+    _memory: [Reservation; 2],
+}
+
+impl Node {
+    /// As [`Node::query_from`]. If a failure moves one of its queries to a later snapshot, all of them are run again.
+    pub(crate) async fn infer<S: AnswerSink>(
+        &self,
+        mut confirmed: Option<Confirmation>,
+        stages_so_far: Option<Arc<StagesSoFar>>,
+        (request, inferring): (&QueryRequest, &Arc<Inferring>),
+        deadline: Instant,
+        new_sink: impl Fn() -> Result<S> + Copy,
+    ) -> Result<Answer<S>> {
+        loop {
+            let Prepared { reader, request, ignored, _memory } =
+                match self.prepare_inference(confirmed.take(), request, inferring).await {
+                    Err(Error::Conflict(_)) => continue,
+                    prepared => prepared?,
+                };
+            let latest = reader.confirmation();
+            let mut answer =
+                self.admit_and_run(latest, stages_so_far.clone(), &request, deadline, new_sink).await?;
+            if answer.commit == reader.commit {
+                if let Some((explanation, ignored)) = answer.explain.as_mut().zip(ignored) {
+                    explanation["inference"] = ignored;
+                }
+                return Ok(answer);
+            }
+        }
+    }
+
+    /// Boxed, since the queries that it runs lead back here.
+    fn prepare_inference<'a>(
+        &'a self,
+        confirmed: Option<Confirmation>,
+        request: &'a QueryRequest,
+        inferring: &'a Arc<Inferring>,
+    ) -> BoxFuture<'a, Result<Prepared<'a>>> {
+        Box::pin(async move {
+            let Inferring { query, order, inference } = &**inferring;
+            if let Query::Describe { .. } = query {
+                return Err(Error::Invalid(
+                    "DESCRIBE gives only stored triples, so it cannot have `infer`; write a CONSTRUCT".into(),
+                ));
+            }
+            let reader = self.reader_for(confirmed, request).await?;
+            let known = reader.ontology(inference).await?;
+            let has_axioms_in_default_graph = query.dataset().is_none()
+                && (request.union_default_graph || inference.has_only_default_graph());
+            let expanded = Rewriting::new(known.clone(), has_axioms_in_default_graph)
+                .of_query(&reader, inferring)
+                .await?;
+            let mut listed_memory = self.env().memory.empty(Pool::Query);
+            let ignored = match request.explain {
+                Explain::No => None,
+                _ => Some(reader.ignored(inference, &known, &mut listed_memory).await?),
+            };
+
+            let mut query = query.clone();
+            let (Query::Select { pattern, .. }
+            | Query::Ask { pattern, .. }
+            | Query::Construct { pattern, .. }
+            | Query::Describe { pattern, .. }) = &mut query;
+            *pattern = expanded.rewritten.pattern;
+            let statement = if *order == RowOrder::Any { Statement::Unordered } else { Statement::Parsed };
+            let mut request = reader.request.with_query(statement(Arc::new(query)));
+            request.held_bytes += expanded.memory.bytes();
+            Ok(Prepared { reader, request, ignored, _memory: [expanded.memory, listed_memory] })
+        })
+    }
+
+    async fn reader_for(
+        &self,
+        confirmed: Option<Confirmation>,
+        request: &QueryRequest,
+    ) -> Result<Reader<'_>> {
+        let mut request = request.with_query(request.query.clone());
+        let latest = match (&request.scope.snapshot, confirmed) {
+            (&(SnapshotChoice::Fixed(point) | SnapshotChoice::OfWrite(point)), _) => point,
+            (_, Some(latest)) => *latest.wait().await,
+            _ => self.read_commit(request.deadline).await?,
+        };
+        let mut commit = latest.commit;
+        match &mut request.scope.snapshot {
+            SnapshotChoice::Past(name) => {
+                commit = self.past_point(name, latest).await?.commit;
+                // A tag may be deleted, and given to another commit.
+                *name = SnapshotName::Number(self.number_of(commit));
+            }
+            snapshot @ SnapshotChoice::Latest if !request.restartable => {
+                *snapshot = SnapshotChoice::Fixed(latest)
+            }
+            _ => {}
+        }
+        Ok(Reader { node: self, request, latest, commit })
+    }
+}
+
+impl QueryRequest {
+    fn with_query(&self, query: Statement) -> Self {
+        Self {
+            query,
+            client: self.client.clone(),
+            scope: self.scope.clone(),
+            overlay: self.overlay.clone(),
+            ..*self
+        }
+    }
+}
+
+impl Reader<'_> {
+    /// The axioms that infer nothing, as `explain` lists them.
+    async fn ignored(&self, inference: &Inference, known: &Known, memory: &mut Reservation) -> Result<Value> {
+        let graphs = inference.axioms.intersection(&self.request.scope.graphs);
+        let others;
+        (others, *memory) = self.triples(&axioms::of_other_kinds(inference.reads_relations), &graphs).await?;
+        let mut of_properties = known.ontology.properties.ignored().to_vec();
+        of_properties.sort_by_cached_key(|it| it.axiom.to_string());
+        let has_more = of_properties.len() + others.len() > axioms::LISTED_MAX;
+        let ignored = of_properties.into_iter().chain(others.into_iter().map(Ignored::of_other_kind));
+        let describe = |Ignored { axiom, why }| json!({ "axiom": axiom.to_string(), "why": why });
+        Ok(
+            json!({ "not_honoured": Vec::from_iter(ignored.take(axioms::LISTED_MAX).map(describe)), "has_more": has_more }),
+        )
+    }
+}

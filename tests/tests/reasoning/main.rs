@@ -1,0 +1,325 @@
+//! `infer=true` and `infer=relations`.
+
+mod closure;
+mod random;
+
+use hexad_tests::{Cluster, Reply, Request};
+
+const PREFIXES: &str = "PREFIX : <urn:> PREFIX rdf: <http://www.w3.org/1999/02/22-rdf-syntax-ns#> \
+                        PREFIX rdfs: <http://www.w3.org/2000/01/rdf-schema#> PREFIX owl: <http://www.w3.org/2002/07/owl#>";
+
+const BIOBANK: &str = "
+    :Plasma rdfs:subClassOf :Specimen . :aliquotOf rdfs:subPropertyOf :derivesFrom .
+    :derivesFrom a owl:TransitiveProperty; owl:inverseOf :hasDerivative .
+    :s2 a :Plasma; :aliquotOf :s1; :site :Alveolus . :s1 :derivesFrom :donor . :donor owl:sameAs :patient .
+    :partOf a owl:TransitiveProperty; owl:inverseOf :hasPart; rdfs:domain :Thing .
+    :Alveolus rdfs:subClassOf [ owl:onProperty :partOf; owl:someValuesFrom :Lung ] .
+    :Lung rdfs:subClassOf :Organ, [ owl:onProperty :partOf; owl:someValuesFrom :Airway ],
+                                  [ owl:onProperty :developsFrom; owl:someValuesFrom :Bud ] .";
+
+fn send(cluster: &Cluster, kind: &str, parameters: &str, text: &str) -> Reply {
+    Request::send_until_admitted(|| {
+        let request = cluster.request(1, "POST", &format!("/sparql?{parameters}"));
+        let accept =
+            if parameters.contains("explain") { "application/json" } else { "text/tab-separated-values" };
+        request
+            .header("Accept", accept)
+            .body(&format!("application/sparql-{kind}"), format!("{PREFIXES} {text}"))
+    })
+}
+
+fn update(cluster: &Cluster, text: &str) -> u64 {
+    send(cluster, "update", "", text).ok().commit()
+}
+
+/// The rows, sorted, with `:` for `urn:` and `_` for each blank node.
+#[track_caller]
+fn ask(cluster: &Cluster, parameters: &str, query: &str) -> Vec<String> {
+    let reply = send(cluster, "query", parameters, query);
+    assert!(reply.is_ok(), "{parameters}: {query}: {}", reply.text());
+    let short = |term: &str| match term.strip_prefix("<urn") {
+        Some(name) => name.trim_end_matches('>').to_owned(),
+        None if term.starts_with("_:") => "_".to_owned(),
+        None => term.to_owned(),
+    };
+    let text = reply.text();
+    let mut rows =
+        Vec::from_iter(text.lines().skip(1).map(|row| Vec::from_iter(row.split('\t').map(short)).join(" ")));
+    rows.sort();
+    rows
+}
+
+fn holding(data: &str) -> Cluster {
+    let cluster = Cluster::start(1);
+    update(&cluster, &format!("INSERT DATA {{ {data} }}"));
+    cluster
+}
+
+#[track_caller]
+fn assert_refused(reply: Reply, status: u16, words: &str) {
+    assert!(reply.status == status && reply.text().contains(words), "{}: {}", reply.status, reply.text());
+}
+
+fn run(cluster: &Cluster, args: &[&str]) -> String {
+    let output = cluster.hexad(&[args, &["--endpoint", cluster.url(1)]].concat());
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+fn a_biobank_finds_specimens_of_any_kind_from_any_part_of_an_organ() {
+    let cluster = holding(BIOBANK);
+    let query = "SELECT ?s ?from { ?s a :Specimen; :site/:partOf :Airway . ?from :hasDerivative ?s }";
+    assert_eq!(ask(&cluster, "infer=relations", query), [":s2 :donor", ":s2 :s1"]);
+    for parameters in ["", "infer=false", "infer=true"] {
+        assert!(ask(&cluster, parameters, query).is_empty(), "{parameters}");
+    }
+    let wholes = "SELECT * { :Alveolus :partOf ?whole }";
+    assert_eq!(ask(&cluster, "infer=relations&stream=true", wholes), [":Airway", ":Lung", ":Organ"]);
+    // Not every organ has an alveolus, and a class is no member of a domain.
+    assert!(
+        ask(&cluster, "infer=relations", "SELECT * { { ?a :hasPart ?b } UNION { ?a a :Thing } }").is_empty()
+    );
+
+    let printed = run(&cluster, &["query", "--infer=relations", &format!("{PREFIXES} {wholes}")]);
+    assert_eq!(printed.lines().count(), 4, "{printed}");
+    let specimens = format!("{PREFIXES} SELECT * {{ ?s a :Specimen }}");
+    assert_eq!(run(&cluster, &["query", "--infer", &specimens]), "?s\n<urn:s2>\n");
+    assert_eq!(run(&cluster, &["query", "--infer", "--axioms", "urn:other", &specimens]), "?s\n");
+}
+
+#[test]
+fn what_cannot_be_inferred_for_is_refused() {
+    let cluster = holding(BIOBANK);
+    let any = "SELECT * { ?s ?p ?o }";
+    assert_refused(send(&cluster, "query", "infer=owl", any), 400, "true, relations or false");
+    assert_refused(send(&cluster, "query", "infer=", any), 400, "true, relations or false");
+    assert_refused(send(&cluster, "query", "axioms=urn:g", any), 400, "only with `infer`");
+    assert_refused(send(&cluster, "query", "infer=true&axiom=urn:g", any), 400, "`axiom`");
+    assert_refused(send(&cluster, "query", "infer=true&axioms=g", any), 400, "names no graph");
+    assert_refused(send(&cluster, "query", "infer=true&format=turtle", "DESCRIBE :s2"), 400, "CONSTRUCT");
+    assert_refused(cluster.request(1, "GET", "/store?default&infer=true").send(), 400, "`infer`");
+    for removal in ["DELETE WHERE { ?s a :Specimen }", "INSERT DATA { :a :b :c }; DROP ALL"] {
+        assert_refused(send(&cluster, "update", "infer=true", removal), 400, "may only insert");
+    }
+}
+
+#[test]
+fn explain_lists_the_axioms_that_infer_nothing_and_they_are_not_half_applied() {
+    let cluster = holding(&format!(
+        "{BIOBANK} :loop owl:propertyChainAxiom (:up :loop :down) . :x :up :y . :y :loop :z . :z :down :w .
+         :broken owl:propertyChainAxiom [ rdf:first :up ] . :up rdfs:domain [ owl:unionOf (:A :B) ]; a owl:FunctionalProperty .
+         :narrower rdfs:subPropertyOf rdfs:subClassOf . :A :narrower :B; owl:disjointWith :B ."
+    ));
+    let listed = |infer: &str| {
+        let explanation =
+            send(&cluster, "query", &format!("infer={infer}&explain=plan"), "ASK {}").ok().json();
+        let axioms = explanation["inference"]["not_honoured"].as_array().unwrap().iter();
+        let mut subjects = Vec::from_iter(
+            axioms.map(|it| it["axiom"].as_str().unwrap().split(['<', '>']).nth(1).unwrap().to_owned()),
+        );
+        subjects.sort();
+        subjects.join(" ").replace("urn:", "")
+    };
+    assert_eq!(listed("relations"), "A broken donor loop narrower up up");
+    assert_eq!(listed("true"), "A Alveolus Lung Lung broken donor loop narrower up up");
+    assert_eq!(ask(&cluster, "infer=true", "SELECT * { ?a :loop ?b }"), [":y :z"]);
+    assert!(
+        ask(&cluster, "infer=true", "SELECT * { { :A rdfs:subClassOf ?b } UNION { :x a ?b } }").is_empty()
+    );
+}
+
+/// Enough classes below `:Top` for a node to keep them across snapshots.
+fn many_classes(count: usize) -> String {
+    String::from_iter((1..count).map(|n| format!(":C{n} rdfs:subClassOf :C{} . ", (n - 1) / 8)))
+        + ":C0 rdfs:subClassOf :Top ."
+}
+
+#[test]
+fn each_snapshot_has_its_own_axioms_and_a_purge_leaves_none_behind() {
+    let cluster = holding(&format!("{} :x a :C199 . :y a :Other; :p :z .", many_classes(200)));
+    let members = |at: &str| ask(&cluster, &format!("infer=true{at}"), "SELECT * { ?s a :Top }").join(" ");
+    let mut snapshots = Vec::new();
+    for (change, expected) in [
+        ("INSERT DATA { :w :q 1 }", ":x"),
+        ("INSERT DATA { :w a :C5 }", ":w :x"),
+        ("INSERT DATA { :Other owl:equivalentClass :C7 }", ":w :x :y"),
+        ("INSERT DATA { :p rdfs:range :C9 }", ":w :x :y :z"),
+        ("DELETE WHERE { :C199 rdfs:subClassOf ?c }", ":w :y :z"),
+        ("DELETE WHERE { :Other owl:equivalentClass ?c }", ":w :z"),
+    ] {
+        snapshots.push((update(&cluster, change), expected));
+        assert_eq!(members(""), expected, "{change}");
+    }
+    for (commit, expected) in snapshots.iter().rev().chain(&snapshots) {
+        assert_eq!(members(&format!("&at={commit}")), *expected);
+    }
+
+    assert_eq!(members(&format!("&at={}", snapshots[2].0)), ":w :x :y");
+    run(&cluster, &["purge"]);
+    assert_eq!(members(""), ":w :z");
+    assert_eq!(send(&cluster, "query", &format!("infer=true&at={}", snapshots[2].0), "ASK {}").status, 410);
+    update(&cluster, "CLEAR DEFAULT; INSERT DATA { :w a :C5 }");
+    assert_eq!(members(""), "");
+}
+
+#[test]
+fn an_axiom_counts_only_in_a_graph_that_is_chosen_and_may_be_read() {
+    let (builder, admin) =
+        Cluster::builder().nodes(1).set("http.axiom_graphs", "['urn:onto:*']").asking_for_tokens();
+    let mut cluster = builder.start();
+    cluster.token = Some(admin.clone());
+    update(
+        &cluster,
+        "INSERT DATA { :A rdfs:subClassOf :OfDefault . GRAPH :lab { :x a :A . :A rdfs:subClassOf :OfLab }
+                       GRAPH :onto:open { :A rdfs:subClassOf :Open; owl:disjointWith :Open }
+                       GRAPH :onto:secret { :A rdfs:subClassOf :Secret; owl:disjointWith :Secret . :y a :A } }",
+    );
+    let limited = run(
+        &cluster,
+        &["token", "create", "lab", "--role=read", "--read-graph=urn:lab", "--read-graph=urn:onto:o*"],
+    );
+    let classes = |cluster: &Cluster, axioms: &str| {
+        ask(cluster, &format!("infer=relations{axioms}"), "SELECT ?c { GRAPH :lab { :x a ?c } }").join(" ")
+    };
+    for _ in 0..2 {
+        cluster.token = Some(admin.clone());
+        assert_eq!(classes(&cluster, ""), ":A :Open :Secret");
+        assert_eq!(classes(&cluster, "&axioms=default&axioms=urn:lab"), ":A :OfDefault :OfLab");
+        cluster.token = Some(limited.trim().to_owned());
+        assert_eq!(classes(&cluster, ""), ":A :Open");
+        assert_eq!(classes(&cluster, "&axioms=*&axioms=default"), ":A :OfLab :Open");
+        assert_eq!(classes(&cluster, "&axioms=urn:onto:secret"), ":A");
+    }
+    assert_eq!(ask(&cluster, "infer=true&union-default-graph=true", "SELECT * { ?s a :Open }"), [":x"]);
+    let explanation =
+        send(&cluster, "query", "infer=true&explain=analyze", "SELECT * { GRAPH ?g { ?s ?p ?o } }")
+            .ok()
+            .text();
+    assert!(explanation.contains("Open") && !explanation.contains("Secret"), "{explanation}");
+}
+
+#[test]
+fn an_update_inserts_what_follows_and_sees_its_own_axioms() {
+    let cluster = holding(BIOBANK);
+    let text = "INSERT { GRAPH :out { ?s :is :specimen } } WHERE { ?s a :Specimen };
+                INSERT DATA { :Specimen rdfs:subClassOf :Material };
+                INSERT { GRAPH :out { ?s :is [] } } WHERE { ?s a :Material; :derivesFrom :donor }";
+    let keyed = |parameters: &str| {
+        let request =
+            cluster.request(1, "POST", &format!("/sparql?{parameters}")).header("Idempotency-Key", "k");
+        request.body("application/sparql-update", format!("{PREFIXES} {text}")).send()
+    };
+    assert_eq!(keyed("infer=true").ok().commit(), keyed("infer=true").ok().commit());
+    assert!(["", "infer=relations", "infer=true&axioms=urn:g"].iter().all(|other| !keyed(other).is_ok()));
+    assert_eq!(ask(&cluster, "", "SELECT ?s ?o { GRAPH :out { ?s :is ?o } }"), [":s2 :specimen", ":s2 _"]);
+
+    run(
+        &cluster,
+        &[
+            "update",
+            "--infer=relations",
+            &format!("{PREFIXES} INSERT {{ :s2 :in ?o }} WHERE {{ :s2 :site/:partOf ?o }}"),
+        ],
+    );
+    assert_eq!(ask(&cluster, "", "SELECT * { :s2 :in ?o }"), [":Airway", ":Lung", ":Organ"]);
+}
+
+#[test]
+fn an_update_runs_again_if_an_axiom_or_a_fact_behind_its_matches_has_changed() {
+    let (arrivals, arrived) = std::sync::mpsc::channel();
+    let (releases, released) = std::sync::mpsc::channel::<()>();
+    let gate = hexad_tests::web_server(move |mut visit| {
+        arrivals.send(()).ok();
+        released.recv().ok();
+        let answer = r#"{"head":{"vars":[]},"results":{"bindings":[{}]}}"#;
+        let reply =
+            format!("HTTP/1.0 200 OK\r\nContent-Type: application/sparql-results+json\r\n\r\n{answer}");
+        std::io::Write::write_all(&mut visit.socket, reply.as_bytes()).ok();
+    });
+    let cluster = Cluster::builder().nodes(1).set("http.services", &format!("['{gate}/']")).start();
+    update(
+        &cluster,
+        "INSERT DATA { GRAPH :onto { :A rdfs:subClassOf :Top . :p a owl:TransitiveProperty } :x a :A; :p :y . :z a :B }",
+    );
+    let chains = String::from_iter((0..60).map(|n| format!(":far owl:propertyChainAxiom (:p :link{n}) . ")));
+    update(&cluster, &format!("INSERT DATA {{ GRAPH :onto {{ {chains} }} }}"));
+    for (pattern, rival, expected) in [
+        ("?s a :Top", "GRAPH :onto { :B rdfs:subClassOf :A }", ":x :z"),
+        ("?s a :Top", ":w a :B", ":w :x :z"),
+        (":x :p ?s", ":y :p :v", ":v :y"),
+        // So many chains are left out while nothing has their links.
+        (":x :far ?s", ":y :link7 :u", ":u"),
+    ] {
+        let text = format!(
+            "INSERT {{ GRAPH :out {{ ?s :is 1 }} }} WHERE {{ SERVICE <{gate}/> {{ :a :b :c }} {pattern} }}"
+        );
+        std::thread::scope(|scope| {
+            let sent = scope.spawn(|| send(&cluster, "update", "infer=true&axioms=urn:onto", &text).ok());
+            arrived.recv().unwrap();
+            update(&cluster, &format!("INSERT DATA {{ {rival} }}"));
+            releases.send(()).unwrap();
+            while !sent.is_finished() {
+                if arrived.recv_timeout(std::time::Duration::from_millis(20)).is_ok() {
+                    releases.send(()).unwrap();
+                }
+            }
+        });
+        assert_eq!(ask(&cluster, "", "SELECT ?s { GRAPH :out { ?s :is 1 } }").join(" "), expected, "{rival}");
+        update(&cluster, "DROP GRAPH :out");
+    }
+}
+
+#[test]
+fn a_class_may_have_a_hundred_thousand_subclasses() {
+    let cluster = Cluster::builder().nodes(1).memory("1GiB").start();
+    let members = String::from_iter((0..1000).map(|n| format!(":x{n} a :C{} . ", 99_999 - n)));
+    let file = cluster.dir().join("data.ttl");
+    std::fs::write(&file, format!("{PREFIXES} {} {members}", many_classes(100_000))).unwrap();
+    run(&cluster, &["load", file.to_str().unwrap()]);
+    assert_eq!(ask(&cluster, "infer=true", "SELECT (COUNT(*) AS ?n) { ?s a :Top }"), ["1000"]);
+    assert_eq!(ask(&cluster, "infer=true", "SELECT * { :x0 a ?c }").len(), 8);
+    assert_eq!(ask(&cluster, "infer=true", "SELECT (COUNT(*) AS ?n) { ?s a ?c }"), ["8000"]);
+}
+
+#[test]
+fn an_expansion_that_is_too_large_is_refused_and_the_node_carries_on() {
+    let doubling = (1..40).map(|n| format!(":p{n} owl:propertyChainAxiom (:p{0} :p{0} :q) . ", n - 1));
+    let cluster = holding(&format!("{} :x :p0 :x; :q :x .", String::from_iter(doubling)));
+    for property in [":p12", ":p22", ":p39", "?p"] {
+        assert_refused(
+            send(&cluster, "query", "infer=true", &format!("ASK {{ ?s {property} ?o }}")),
+            422,
+            "`axioms`",
+        );
+    }
+    assert_eq!(ask(&cluster, "infer=true", "SELECT * { ?s :p3 ?o }"), [":x :x"]);
+
+    // No chain can match without its last link, unless an earlier operation brings that.
+    update(&cluster, "DELETE DATA { :x :q :x }");
+    assert!(ask(&cluster, "infer=true", "SELECT * { ?s :p22 ?o }").is_empty());
+    let text = "INSERT DATA { :x :q :x }; INSERT { ?s :found ?o } WHERE { ?s :p6 ?o }";
+    send(&cluster, "update", "infer=true", text).ok();
+    assert_eq!(ask(&cluster, "", "SELECT * { ?s :found ?o }"), [":x :x"]);
+}
+
+#[test]
+fn answers_stay_whole_while_a_node_fails() {
+    let cluster = Cluster::builder().nodes(3).flag("--shards=4").start();
+    update(&cluster, &format!("INSERT DATA {{ {BIOBANK} }}"));
+    std::thread::scope(|scope| {
+        for round in 0..20 {
+            if round == 5 {
+                scope.spawn(|| cluster.kill(3));
+            }
+            let keyed = || {
+                let text = format!(
+                    "{PREFIXES} INSERT DATA {{ :K{round} rdfs:subClassOf :Plasma . :k{round} a :K{round} }}"
+                );
+                cluster.update_request(1, &text).header("Idempotency-Key", &round.to_string())
+            };
+            hexad_tests::wait_until("the write is taken", || keyed().send().is_ok());
+            assert_eq!(ask(&cluster, "infer=true", "SELECT * { ?s a :Specimen }").len(), round + 2);
+        }
+    });
+}
