@@ -87,7 +87,18 @@ impl<'a> Describer<'a> {
             }
             Kind::Service(service) => {
                 let endpoint = self.program.slot_text(service.endpoint);
-                ("service", json!({ "endpoint": endpoint, "pattern": service.remote.pattern }), Vec::new())
+                let names = |is_sent| {
+                    let columns =
+                        service.remote.columns.iter().filter(|it| service.sent.contains(it.var) == is_sent);
+                    Vec::from_iter(columns.map(|column| self.program.var_text(column.var)))
+                };
+                let detail = json!({
+                    "endpoint": endpoint,
+                    "pattern": service.remote.pattern,
+                    "values_sent_for": names(true),
+                    "values_not_sent_for": names(false),
+                });
+                ("service", detail, Vec::new())
             }
             Kind::Union(branches) => ("union", Value::Null, branches.iter().collect()),
             Kind::Optional { left, right, condition } => (

@@ -169,6 +169,8 @@ pub struct Closure {
 pub struct Service {
     pub endpoint: Slot,
     pub remote: Remote,
+    /// The variables whose values may be sent along. The others are joined here.
+    pub sent: VarSet,
     /// There are no statistics on an endpoint, so the query's author decides: one that is written first in its
     /// group is called first. Any other is called last, with the bindings of all the rest.
     pub leads: bool,
@@ -186,8 +188,7 @@ pub struct Remote {
     pub pattern: String,
     pub columns: Vec<RemoteColumn>,
     pub is_silent: bool,
-    /// Whether the rows' values may be sent along. Many engines put a `VALUES` block into the pattern after it, and only
-    /// for plain triple patterns is that the same as the join that the standard asks for.
+    /// Whether the rows' values are sent along. The rows have only the variables that are [`Service::sent`].
     pub takes_values: bool,
 }
 

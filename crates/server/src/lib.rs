@@ -139,6 +139,7 @@ impl Server {
             env,
             settings.services.clone(),
             settings.service_tags.clone(),
+            settings.service_credentials.clone(),
         ));
         let capacity = listen::capacity(&env.memory, &settings);
         Ok(Arc::new(Self {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer};
 
 use crate::inference;
 use crate::origins::Origins;
-use crate::outbound::{Places, TagCases};
+use crate::outbound::{Credentials, Places, TagCases};
 
 #[derive(Debug, Clone, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -89,6 +89,8 @@ pub struct Settings {
     // join with it on labels. See journal/terms-sent-to-a-service.md.
     /// The case of all language tags at some of the `services`: `"lower"` or `"conventional"`.
     pub service_tags: TagCases,
+    /// A user and a password, or a token, for some of the `services`. Every client that may query can use them.
+    pub service_credentials: Credentials,
 }
 
 impl Settings {
@@ -134,6 +136,7 @@ impl Default for Settings {
             load_from: Places::default(),
             services: Places::default(),
             service_tags: TagCases::default(),
+            service_credentials: Credentials::default(),
         }
     }
 }

@@ -29,7 +29,7 @@ pub use parse::{
     placeholder, service_text, undeclared_prefixes, variables,
 };
 pub use remote_blank::RemoteBlanks;
-pub use repetition::Repetition;
+pub use repetition::{Repetition, has_zero_steps};
 pub use sort_key::{compare_head, sort_key};
 pub use update::{Operation, Transfer, Update};
 pub use value::{Arithmetic, Computed, STRING_BYTES_MAX, is_ill_typed};

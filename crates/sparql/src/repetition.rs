@@ -59,3 +59,15 @@ impl<'a> Repetition<'a> {
         })
     }
 }
+
+/// Whether there is a `*` or a `?` anywhere in `path`.
+pub fn has_zero_steps(path: &Path) -> bool {
+    match path {
+        Path::NamedNode(_) | Path::NegatedPropertySet(_) => false,
+        Path::ZeroOrMore(_) | Path::ZeroOrOne(_) => true,
+        Path::Reverse(inner) | Path::OneOrMore(inner) => has_zero_steps(inner),
+        Path::Sequence(left, right) | Path::Alternative(left, right) => {
+            has_zero_steps(left) || has_zero_steps(right)
+        }
+    }
+}

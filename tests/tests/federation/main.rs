@@ -473,7 +473,7 @@ fn the_single_request_for_blank_nodes_is_the_same_from_every_node() {
 }
 
 #[test]
-fn values_are_sent_only_with_plain_triple_patterns() {
+fn values_are_sent_only_where_putting_them_into_the_pattern_changes_nothing() {
     let (queries, received) = channel();
     let web = web_server(move |Visit { body, mut socket, .. }| {
         queries.send(String::from_utf8(body).unwrap()).unwrap();
@@ -483,6 +483,15 @@ fn values_are_sent_only_with_plain_triple_patterns() {
     cluster.update(1, &format!("INSERT DATA {{ <a> <at> <{web}/> . <b> <at> <{web}/> }}")).ok();
     for (pattern, takes_values) in [
         ("?s <p> ?o . { ?o <q> ?at }", true),
+        ("?s <p> ?o FILTER(LANG(?o) = 'en') BIND(STR(?o) AS ?text)", true),
+        ("?s <p>+/^<q> ?o", true),
+        ("{ ?s <p> ?o } UNION { GRAPH ?g { ?o <q> ?s } }", true),
+        ("?s <p> ?o OPTIONAL { ?s <q> ?x FILTER(?x > ?o) }", true),
+        ("{ ?s <p> ?o } UNION { ?x <q> ?o }", false),
+        ("?x <p> ?o OPTIONAL { ?o <q> ?s } ?s <r> ?y", false),
+        ("?o <p> ?s FILTER(isIRI(?s))", false),
+        ("?s <p> ?o FILTER(RAND() < 0.5)", false),
+        ("?s <p> ?o FILTER NOT EXISTS { ?o <q> ?x }", false),
         ("OPTIONAL { ?s <p> ?at }", false),
         ("?s <p>* ?o", false),
         ("?o <p> ?x MINUS { ?s <p> ?x }", false),
@@ -674,4 +683,51 @@ fn a_typed_literal_is_never_sent_as_a_binding() {
         assert!(sent.contains(r#"(0 "a"@en)"#) && !sent.contains("^^"), "{sent}");
         assert!(filter.map_or(!sent.contains("FILTER"), |filter| sent.contains(filter)), "{sent}");
     }
+}
+
+#[test]
+fn only_the_variables_that_explain_names_are_sent_and_the_others_are_joined_here() {
+    let cluster =
+        Cluster::builder().nodes(1).set("http.services", "['http://127.0.0.1:{port}/sparql']").start();
+    let data =
+        String::from_iter((0..600).map(|n| format!("<urn:s{n}> <urn:p> {n}; <urn:q> {} . ", n / 2 * 2)));
+    cluster.update(1, &format!("INSERT DATA {{ {data} }}")).ok();
+    let query = format!(
+        "SELECT * {{ ?s <urn:p> ?n SERVICE <{}/sparql> {{ ?s <urn:q> ?n FILTER(?n < 400) }} }}",
+        cluster.url(1)
+    );
+    assert_eq!(cluster.select(1, &query).len(), 200);
+    let plan = cluster.query_request(1, &query).parameter("explain", "plan").send().ok().text();
+    assert!(
+        plan.contains(r#""values_sent_for":["?s"]"#) && plan.contains(r#""values_not_sent_for":["?n"]"#),
+        "{plan}"
+    );
+}
+
+#[test]
+fn an_endpoint_gets_its_own_credentials_and_nobody_else_sees_them() {
+    let (headers, received) = channel();
+    let web = web_server(move |Visit { head, mut socket, path, .. }| {
+        headers
+            .send(head.iter().find_map(|line| line.strip_prefix("authorization: ")).map(str::to_owned))
+            .unwrap();
+        write!(socket, "{}", if path == "/refusing" { "HTTP/1.0 401 No\r\n\r\n" } else { NO_SOLUTION })
+            .unwrap();
+    });
+    let credentials = format!(
+        "{{ '{web}/a' = {{ user = 'ann', password = 'sesame' }}, '{web}/refusing' = {{ token = 'sesame' }} }}"
+    );
+    let builder = Cluster::builder()
+        .nodes(1)
+        .set("http.services", &format!("['{web}/a', '{web}/b', '{web}/refusing']"));
+    let cluster = builder.set("http.service_credentials", &credentials).set("http.slow_query", "0s").start();
+    let basic = Some("Basic YW5uOnNlc2FtZQ==");
+    for (path, expected) in
+        [("a", basic), ("a?default-graph-uri=urn:g", basic), ("b", None), ("refusing", Some("Bearer sesame"))]
+    {
+        let reply = cluster.query(1, &format!("SELECT * {{ SERVICE <{web}/{path}> {{ ?s ?p ?o }} }}"));
+        assert_eq!(received.recv().unwrap().as_deref(), expected, "{path}");
+        assert!(!reply.text().contains("sesame"));
+    }
+    assert!(cluster.log(1).contains("/refusing") && !cluster.log(1).contains("sesame"));
 }

@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hexad_sparql::operands;
+use hexad_sparql::{has_zero_steps, operands};
 use oxrdf::vocab::rdf;
 use spargebra::algebra::{
     AggregateExpression, Expression, GraphPattern, OrderExpression, PropertyPathExpression as Path,
@@ -439,18 +439,6 @@ fn add_equalities(filter: &Expression, domains: &mut Domains) {
     };
     if let (Expression::Variable(variable), Some(iris)) = (&**left, candidates.iter().map(iri).collect()) {
         add_domains(domains, [(variable.to_string(), Arc::new(Domain::Listed(iris)))]);
-    }
-}
-
-/// Whether there is a `*` or a `?` anywhere in `path`.
-fn has_zero_steps(path: &Path) -> bool {
-    match path {
-        Path::NamedNode(_) | Path::NegatedPropertySet(_) => false,
-        Path::ZeroOrMore(_) | Path::ZeroOrOne(_) => true,
-        Path::Reverse(inner) | Path::OneOrMore(inner) => has_zero_steps(inner),
-        Path::Sequence(left, right) | Path::Alternative(left, right) => {
-            has_zero_steps(left) || has_zero_steps(right)
-        }
     }
 }
 

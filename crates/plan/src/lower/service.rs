@@ -9,6 +9,7 @@ use oxrdf::Variable;
 use spargebra::algebra::{AggregateExpression, Expression, GraphPattern, OrderExpression};
 use spargebra::term::NamedNodePattern;
 
+use super::sent_values::taking_values;
 use super::{Lowering, in_scope, plain_select, subquery};
 use crate::{Kind, Plan, Remote, RemoteColumn, Select, Service, VarSet};
 
@@ -72,13 +73,19 @@ impl Lowering {
             name: name.into_string(),
         };
         let columns = in_scope(inner).into_iter().map(column).collect();
-        // The outermost filter only carries the pattern's text.
-        let takes_values = matches!(inner, GraphPattern::Filter { inner, .. } if is_plain(inner));
+        let sent: VarSet = match inner {
+            // The outermost filter only carries the pattern's text.
+            GraphPattern::Filter { inner, .. } => {
+                taking_values(inner).iter().map(|name| self.variable(name)).collect()
+            }
+            _ => VarSet::default(),
+        };
+        let takes_values = !sent.is_empty();
         let remote = Remote { pattern: hexad_sparql::service_text(inner), columns, is_silent, takes_values };
         require_bound_inside(inner)?;
         let endpoint = self.name_slot(name);
         self.has_service = true;
-        let service = Service { endpoint, remote, leads: false, substituted_only, miscounted_by_join };
+        let service = Service { endpoint, remote, sent, leads: false, substituted_only, miscounted_by_join };
         let call = Plan::new(Kind::Service(Box::new(service)));
         // Bindings save the endpoint no work under a `LIMIT`, and could be too many for one request. Under a limit
         // of our own, the pattern is sent without them. A silent failure is one solution.
@@ -262,15 +269,6 @@ fn not_bound_by<'a>(pattern: &GraphPattern, mut endpoints: Vec<&'a Variable>) ->
         endpoints.retain(|name| bound.binary_search(name).is_err());
     }
     endpoints
-}
-
-/// Whether `pattern` is made of triple patterns alone.
-fn is_plain(pattern: &GraphPattern) -> bool {
-    match pattern {
-        GraphPattern::Bgp { .. } => true,
-        GraphPattern::Join { left, right } => is_plain(left) && is_plain(right),
-        _ => false,
-    }
 }
 
 /// The `LIMIT` of a pattern that is a subquery, perhaps with filters and `BIND`s after it.

@@ -4,6 +4,7 @@
 //! A request that could name any IRI could read this machine's files, and call whatever lies behind its
 //! firewall. So each has a list of allowed [`Places`], which is empty until an operator fills it.
 
+mod credentials;
 mod json_solutions;
 mod json_text;
 mod load;
@@ -17,6 +18,7 @@ use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::time::Duration;
 
+pub use credentials::Credentials;
 use hexad_runtime::Names;
 pub use load::{fetch_context, load_documents};
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};

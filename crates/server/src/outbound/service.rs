@@ -19,7 +19,7 @@ use serde::Deserialize;
 use sparesults::QueryResultsFormat;
 
 use super::parser_thread::{self, Step, THREAD_BYTES};
-use super::{Places, cause_of, codings_of, refusal_of};
+use super::{Credentials, Places, cause_of, codings_of, refusal_of};
 use crate::documents::declared_charset;
 use crate::parameters::header_text;
 
@@ -62,6 +62,7 @@ pub struct Endpoints {
     env: Env,
     allowed: Places,
     tag_cases: TagCases,
+    credentials: Credentials,
     /// Made on first use, since the system's certificate authorities take long to read.
     pooling_client: OnceLock<reqwest::Result<Client>>,
     /// Opens a connection for each request.
@@ -69,11 +70,12 @@ pub struct Endpoints {
 }
 
 impl Endpoints {
-    pub fn new(env: &Env, allowed: Places, tag_cases: TagCases) -> Self {
+    pub fn new(env: &Env, allowed: Places, tag_cases: TagCases, credentials: Credentials) -> Self {
         Self {
             env: env.clone(),
             allowed,
             tag_cases,
+            credentials,
             pooling_client: OnceLock::new(),
             reconnecting_client: OnceLock::new(),
         }
@@ -85,6 +87,8 @@ impl Endpoints {
     async fn post(&self, endpoint: &str, url: Url, form: Bytes) -> Result<Response> {
         let send_with = |client: &reqwest::Result<Client>| -> Result<_> {
             let request = client.as_ref().map_err(|why| failed(endpoint, why))?.post(url.clone());
+            let credentials = self.credentials.of(endpoint).map(|it| (header::AUTHORIZATION, it));
+            let request = request.headers(HeaderMap::from_iter(credentials));
             let request = request.header(header::CONTENT_TYPE, "application/x-www-form-urlencoded");
             Ok(request.header(header::ACCEPT, ACCEPT).body(form.clone()).send())
         };
