@@ -323,3 +323,18 @@ fn answers_stay_whole_while_a_node_fails() {
         }
     });
 }
+
+#[test]
+fn a_load_names_the_imports_that_it_lacks() {
+    let cluster = Cluster::start(1);
+    let file = cluster.dir().join("main.ttl");
+    let ontologies =
+        ":main owl:imports :absent, :held, :release . :held a owl:Ontology; owl:versionIRI :release .";
+    std::fs::write(&file, format!("{PREFIXES} {ontologies}")).unwrap();
+    let output = cluster.hexad(&["load", file.to_str().unwrap()]);
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(
+        output.status.success() && said.matches("imports <").count() == 1 && said.contains("<urn:absent>"),
+        "{said}"
+    );
+}

@@ -7,6 +7,7 @@ mod allowance;
 pub(crate) mod chunk;
 pub(crate) mod contexts;
 mod ill_typed;
+mod imports;
 mod notes;
 pub(crate) mod source;
 pub(crate) mod unfinished;
@@ -75,6 +76,7 @@ struct Input<'a> {
     too_long: Mutex<Option<(Error, u64)>>,
     /// The keys of JSON-LD that a warning has named.
     unmapped_keys: Mutex<hexad_formats::UnmappedKeys>,
+    imports: imports::Imports,
 }
 
 /// How many statements a source has given, and how many of its statements `--lenient` has left out.
@@ -144,6 +146,7 @@ pub(crate) fn parse(
         contexts,
         too_long,
         unmapped_keys: Mutex::default(),
+        imports: Default::default(),
         counts: sources.iter().map(|_| Counts::default()).collect(),
     };
     let parsed = Mutex::new(Parsed::new(partitions));
@@ -177,6 +180,9 @@ pub(crate) fn parse(
             }
             let parsed = parsed.into_inner();
             warn(&parsed, input.counts.iter().map(|counts| counts.left_out.load(Relaxed)).sum());
+            if settings.origin != Origin::Backup {
+                input.imports.warn();
+            }
             Ok(parsed)
         }
     }
@@ -234,6 +240,7 @@ impl Sink for ChunkSink<'_, '_, '_> {
             return Ok(());
         }
         self.quad_count += 1;
+        self.input.imports.note(triple);
         self.chunk.push(triple, graph.or(given))
     }
 
