@@ -64,10 +64,11 @@ impl Cells {
         self.shuffle_relays.get(usize::from(shard)).copied().unwrap_or(shard)
     }
 
-    /// How far `shard` is from `node`'s column.
+    /// How far `shard` is from `node`'s column. The other columns are in no order, or one shard of a small cell would be
+    /// the nearest to all those that the cell lacks.
     fn distance(&self, node: NodeId, shard: ShardIndex) -> u32 {
         let column = node.wrapping_mul(0x9E37_79B9) >> 16;
-        (u32::from(shard) + column) % u32::from(self.columns.max(1))
+        ((u32::from(shard) + column) % u32::from(self.columns.max(1))).wrapping_mul(0x9E37_79B9)
     }
 
     /// Sorts work for shards by cell, and gives each cell's with the head that `caller` should send it to.
@@ -182,6 +183,17 @@ mod tests {
         }
         assert_eq!(columns.len(), 25);
         assert!(columns.iter().all(|column| column.len() == 13));
+    }
+
+    #[test]
+    fn no_shard_of_a_smaller_cell_leads_it_for_many_more_entry_nodes_than_the_others() {
+        let mut led = [0; 133];
+        for entry in 0..2_300 {
+            shuffle_relays(&Cells::new(0..133, 23, entry, |_| ()))
+                .into_iter()
+                .for_each(|it| led[usize::from(it)] += 1);
+        }
+        assert!(led.iter().all(|&entries| entries < 250), "{led:?}");
     }
 
     #[test]
