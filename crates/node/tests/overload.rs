@@ -653,3 +653,61 @@ mod many_clients {
         });
     }
 }
+
+/// Hundreds of clients send `percent` of the most that the cluster can serve, and none may get an error. After three seconds
+/// they turn to the `entries` alone, and the `event` begins.
+async fn at_peak(cluster: &TestCluster, percent: u32, entries: &[NodeId], event: impl Future<Output = ()>) {
+    const CALM_SECONDS: u32 = 3;
+    // The forty clients that measure the capacity leave the cores idle for over a quarter of the time.
+    let (rate, all) = (capacity(cluster).await * 4 / 3 * percent / 100, Vec::from_iter(1..=NODES));
+    let queries = (0..rate * 16).map(async |number| {
+        sleep(SECOND * number / rate).await;
+        let entries = if number < CALM_SECONDS * rate { &all } else { entries };
+        ask_as(cluster, entries, number as usize, (number % 301).to_string()).await
+    });
+    let event = async {
+        sleep(CALM_SECONDS * SECOND + SECOND / 2).await;
+        event.await;
+    };
+    let outcomes = tokio::join!(biased; join_all(queries), event).0;
+    let errors = Vec::from_iter(outcomes.into_iter().filter_map(|it| it.result.err()));
+    assert!(errors.is_empty(), "{} failed at {rate} a second: {}", errors.len(), errors[0]);
+}
+
+#[test]
+fn a_zone_that_is_cut_off_at_six_tenths_of_the_top_rate_costs_no_error() {
+    for has_leader in [false, true] {
+        sim::run(1, async |world| {
+            let cluster = loaded(&world).await;
+            let zone = (cluster.leader().unwrap() + u32::from(!has_leader)) % 3;
+            let (lost, others): (Vec<_>, Vec<_>) = (1..=NODES).partition(|node| node % 3 == zone);
+            let cut = async {
+                lost.iter().for_each(|&node| world.isolate(node));
+                sleep(10 * SECOND).await;
+                world.heal();
+            };
+            at_peak(&cluster, 60, &others, cut).await;
+        });
+    }
+}
+
+#[test]
+fn nodes_that_join_or_retire_at_seven_tenths_of_the_top_rate_cost_no_error() {
+    for joins in [true, false] {
+        sim::run(1, async |world| {
+            let cluster = loaded(&world).await;
+            let change = async {
+                if joins {
+                    for node in NODES + 1..=NODES + 3 {
+                        cluster.restart(node).await.unwrap();
+                        world.set_slowness(node, SLOWNESS);
+                    }
+                } else {
+                    let order = hexad_node::PlacementOrder::Drain(NODES);
+                    cluster.node(1).order(&order, Instant::now() + 10 * SECOND).await.unwrap();
+                }
+            };
+            at_peak(&cluster, 70, &Vec::from_iter(1..NODES), change).await;
+        });
+    }
+}
