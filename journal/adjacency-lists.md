@@ -23,7 +23,7 @@ One node on one core of a busy machine, 36 million triples, ms of CPU for a quer
 Only the evidence count's gain is beyond the noise. Its scans fell from 33% of the profile to 15% of a smaller whole, so they take about a third of the time.
 That is some 90 ns for a seek and its ten rows, against a roofline of 24 for three lines and 20 for writing the rows.
 
-They do not serve a predicate that is in several graphs of the run, or whose objects are of several kinds. Nor one whose keys are far sparser than the ids, so **they will seldom be made on one shard of 133.**
+They do not serve a predicate that is in several graphs of the run, or whose objects are of several kinds. Nor one whose keys are far sparser than the ids, so **they will seldom be made on one shard of 133.** That was [mended later](derived-structures.md).
 
 ## Where the chains stand
 

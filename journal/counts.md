@@ -44,9 +44,25 @@ Skipping repeats leaves 16 ns a triple, or 0.6 s on 8 cores for 300 million if i
 On six nodes with 20 million triples, after a write of 20,000 more, the first three rows took 24, 18 and 33 ms of wall time when first asked, and 3 to 7 ms afterwards. bca937f took 36 to 200.
 Larger stores were not measured.
 
+## Runs that interleave
+
+At full size `COUNT(*)` timed out on the runs of loads that were not yet merged. Their ranks cannot simply be added, since any entry may repeat one of another run.
+But loads mostly have different subjects. So a step now reads [only the subjects of each run](../crates/store/src/tally/apart.rs), from the upper level of its blocks, into a bitmap. If none is in two runs, it adds their ranks.
+If one is, it scans that part as before, and has lost a fifth at most, by arithmetic.
+
+One node on four cores, with 36 million triples in 24 runs. The first count after a start, in seconds of wall time, beside the merges that the start sets off. The answers were equal.
+
+| | 7c73128f | now |
+| --- | --- | --- |
+| `COUNT(*)` | 0.87, 0.70, 0.76 | 0.25, 0.32, 0.27 |
+| for each class | 0.25, 0.27, 0.31 | 0.21, 0.22, 0.20 |
+
+**I expected a tenth, and got a third.** Every block must still be read and checked. So a first count of 300 million unmerged triples will take seconds, and the target of 250 ms is met only by the totals that are made ahead, which gain as much.
+Most classes are too small for this way. Keeping with each load's run how many of its entries are new would need a look-up of every triple while loading, and was not built.
+
 ## What is left
 
-- A first count is a scan, on the node's idle cores, where the file mixes graphs of which only some count, or where two large runs interleave. The commonest are [now made ahead](unmerged-runs.md).
+- A first count is a scan, on the node's idle cores, where the file mixes graphs of which only some count, or where two large runs have the same subjects. The commonest are [now made ahead](unmerged-runs.md).
 - Kept counts are not on disk, and each replica has its own.
 - Graphs that `FROM` lists or a token allows are not a question that is kept.
 

@@ -16,6 +16,7 @@ mod distinct;
 mod failed_transfer;
 mod generate;
 mod graphs;
+mod hops;
 mod libraries;
 mod limited;
 mod reference;
