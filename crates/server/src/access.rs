@@ -61,7 +61,7 @@ pub struct Client {
 /// Whom a token or a JWT stands for.
 #[derive(Clone)]
 pub struct Subject {
-    pub name: String,
+    pub name: Arc<str>,
     pub token: Token,
 }
 
@@ -153,21 +153,25 @@ impl Client {
             let detail = "a web page from another origin must send its token as Bearer";
             return Err(Problem::new(StatusCode::FORBIDDEN, detail));
         }
-        let hash = tokens::token_hash(&token);
-        let (Subject { name, token: found }, check) = match hash == *admin_hash {
+        let digits = &mut [0; _];
+        let hash = tokens::hash_into(&token, digits);
+        let (Subject { name, token: found }, check) = match hash == admin_hash {
             true => (
-                Subject { name: tokens::FIRST_ADMIN.into(), token: Token::unlimited(hash, Role::Admin) },
+                Subject {
+                    name: tokens::FIRST_ADMIN.into(),
+                    token: Token::unlimited(hash.to_owned(), Role::Admin),
+                },
                 None,
             ),
             // The log is asked every time, so that a revocation holds on every node from the moment of its commit.
-            false if may_defer && let Some(subject) = stored_bearer(server, &layout, &hash) => {
+            false if may_defer && let Some(subject) = stored_bearer(server, &layout, hash) => {
                 let (point, received_bytes) = (Arc::default(), Connection::of(head).received_bytes());
                 (subject, Some(Check { point, received_bytes, layout_version: layout.version }))
             }
             false => {
                 let (layout, point, received_bytes) = confirmed_layout(server, head, arrived).await?;
                 let subject =
-                    bearer_of(server, (head, arrived), &layout, &token, &hash).await?.ok_or_else(unknown)?;
+                    bearer_of(server, (head, arrived), &layout, &token, hash).await?.ok_or_else(unknown)?;
                 let point = Arc::new(SetOnce::new_with(Some(point)));
                 (subject, Some(Check { point, received_bytes, layout_version: layout.version }))
             }
@@ -194,7 +198,7 @@ impl Client {
         };
         let mut higher = [Role::Admin, Role::Write].into_iter().filter(|&it| it > role && graphs.is_all());
         Ok(Self {
-            name: name.into(),
+            name,
             arrived,
             held_up: arrived.elapsed(),
             role: higher.find(may_anyway).or(Some(role)),

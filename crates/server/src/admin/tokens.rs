@@ -33,7 +33,14 @@ pub fn new_token() -> String {
 }
 
 pub fn token_hash(token: &str) -> String {
-    hex::encode(ring::digest::digest(&ring::digest::SHA256, token.as_bytes()))
+    hash_into(token, &mut [0; _]).to_owned()
+}
+
+/// As [`token_hash`], without an allocation.
+pub fn hash_into<'a>(token: &str, digits: &'a mut [u8; 2 * ring::digest::SHA256_OUTPUT_LEN]) -> &'a str {
+    let digest = ring::digest::digest(&ring::digest::SHA256, token.as_bytes());
+    hex::encode_to_slice(digest, digits).expect("there are two digits for each byte");
+    str::from_utf8(digits).expect("they are ASCII")
 }
 
 /// Fails unless a token may have this name. Such a name stands for itself in a URL's path.
@@ -53,7 +60,7 @@ pub fn check_token_name(name: &str) -> Result<()> {
 /// The token with this hash, and its name.
 pub fn find(layout: &Layout, sha256: &str) -> Option<Subject> {
     let found = layout.tokens.iter().find(|(_, token)| token.sha256 == sha256);
-    found.map(|(name, token)| Subject { name: name.clone(), token: token.clone() })
+    found.map(|(name, token)| Subject { name: name.as_str().into(), token: token.clone() })
 }
 
 /// A token with limits is made at a path of its own. A node of format 13 would ignore the limits' parameters, and

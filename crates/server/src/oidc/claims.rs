@@ -30,7 +30,7 @@ pub fn subject(provider: &OidcProvider, claims: &Value) -> Result<Subject, Probl
     // A subject is unique only within its issuer, whose URL has no line break.
     let sha256 = token_hash(&format!("{}\n{subject}", provider.issuer));
     Ok(Subject {
-        name: format!("{}{subject}", OidcProvider::NAME_PREFIX),
+        name: format!("{}{subject}", OidcProvider::NAME_PREFIX).into(),
         token: Token { sha256, role, graphs, expires_at },
     })
 }
