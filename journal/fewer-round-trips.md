@@ -1,3 +1,68 @@
 # Fewer round trips
 
-**Problem.** On 39 real machines at a fifth of their capacity, a typical query took 45 ms. It waited 20 for the network and 11 for its snapshot, and computed for 4.5.
+**Problem.** On 39 real machines that were 82% idle, a typical query took 45 ms. It waited 20 for the network and 11 for its snapshot, and computed for 4.5. Loopback had hidden that.
+
+## Counting
+
+This kernel has no netem, so [`scripts/delayed`](../scripts/delayed) holds the nodes' packets in a TUN device. We captured an entry node's calls there, one query at a time, and counted their waves.
+That was before these changes, on 32 shards with bands and 10 million triples, with mix seeds 1 to 3, no token and no writes.
+
+| waves in sequence | short | medium | long |
+| --- | --- | --- | --- |
+| direct stages | 1.6 | 3.5 | 4.8 |
+| stages through heads, which take two trips each | 0 | 0.1 | 1.2 |
+| constants | 0.05 | 0.4 | 0.6 |
+| counts, to choose where to start | 0.05 | 0.75 | 1.2 |
+| text | 0.6 | 0.7 | 0.7 |
+| **all** | **2.35** | **5.5** | **8.5** |
+
+The snapshot hides behind the first wave only if the query has no token, and its guess is right. The main mix's chains had 3.5 to 4 stages through heads.
+On 133 shards a query of the varied mix made 163 system calls, and 59 packets for 38 sends: each call ends with a bare acknowledgement.
+
+## What changed
+
+Each has [a test](../crates/node/tests/round_trips.rs) that counts trips by the simulation's clock, but for the first. The figures are that test's, with only that change turned off and on.
+
+| change | trips |
+| --- | --- |
+| A query [starts while its token is checked](../crates/server/src/access.rs), if the node knows the token. No response leaves before the check has passed, and streams and `SERVICE` do not begin. | see below |
+| After a wrong guess the first run starts no further stage, but ends its calls, so the second finds its text in the cache. An unlikely guess is now acted on too, for [a few tasks](../crates/exec/src/dispatch/stake.rs). | 2, 1 after the confirmation |
+| A group with [one place to start](../crates/exec/src/planner/starts.rs) is not counted, though it has a `UNION` or a path. Its constant goes with the first call. | 3, 2 |
+| With several places, their counts come with the constants' ids. | 5, 4 |
+| A last task brings up to 32 KiB of text, by its shard's part of 1 MiB, and not 64 terms. | 4, 3 |
+| The text of a long `VALUES` list is taken from the query. | 3, 2 |
+| Where there are heads, a stage with up to 2 MiB of rows is [direct](../crates/exec/src/dispatch/direct.rs), and not only one with 64 KiB. | 6, 3 |
+
+A shard used to vouch for an id only as of its newest commit. Under writes that is often later than the snapshot, and the id was then fetched again. It now names the earliest commit that it can.
+
+A wrong guess used to be dropped in mid-stage, which tells every shuffle relay. Between two stages it tells nobody.
+
+MEASURED
+
+## What did not help
+
+**The CPU of a query has no hot spot.** For short queries on six nodes, and for the varied mix on 133, the largest function is `memmove`, with 4 to 6% from dozens of callers. The allocator has 8%, and no function of ours has 1%.
+
+| a short query on six nodes, at 300/s, side by side on a busy machine | CPU, ms |
+| --- | --- |
+| as it is linked | 1.644 |
+| the 9,500 sampled functions side by side, the densest first | 1.650 |
+| and the binary's file in huge pages | 1.513 |
+| or a private copy of it in huge pages | 1.724 |
+
+We had guessed that cold translations of addresses were most of the cost, since even `pow` has 0.4% of it. They are not. The 8% needs a file that is not yet cached, on a file system with large folios, and was not kept.
+A linker script that names the functions without their hashes took 58 s to link, and 29 MB in place of 10, since all instances of a generic function have one name.
+
+**The floor of a call** among 133 processes that mostly sleep is [about 53 µs](variants/fewer-round-trips/call-floor.c) for both ends, and ours takes about 300. With UDP the floor is 46, and a third of the packets would go. That did not seem worth a second transport with its own encryption.
+
+**One write for all that is due to a peer** exists already, and finds nothing to join. At 10,000 queries/s, one of 399 nodes calls each of its peers about five times a second.
+
+**Teaching the subject's node the text of its literals** was dropped by arithmetic. With Zipf's constants it would raise a short query's hits from about 10 or 20% to 30 or 45%. That saves one message in 60, and costs nearly half of one.
+
+## What stands in the way
+
+- **Messages.** Of 54 on 133 shards, 32 are tasks, which are within a tenth of [what the placement allows](fewer-messages.md#the-roofline), and 22 are text. Only fewer shards, or literals stored with their subjects, would halve them.
+- **Guesses are often wrong under writes.** At 100 commits a second, one usually comes between a node's last news and the leader's answer. The first run's calls could all be sent again at once at the confirmed commit, so that a wrong guess costs one trip.
+  Or the leader could send a digest of the keys that the missed commits wrote. That needs a rule for every way of reading, and a proof.
+- **A snapshot takes four of six voters,** though any three meet every majority. That would save a quarter of the probes, but must first be proved for changes of voters and for lost disks.
+- **CPU.** On a profile so flat, only a build that is guided by one gains much.
