@@ -219,6 +219,12 @@ impl World {
         self.0.switch.set_delay(usual, rare);
     }
 
+    /// Each write takes exactly so long to arrive, so that the clock counts round trips.
+    pub fn fix_delay(&self, delay: Duration) {
+        self.set_delay(Duration::ZERO, Duration::ZERO);
+        self.0.switch.set_least_delay(delay);
+    }
+
     /// The chance that a write is lost, and its connection with it.
     pub fn set_loss(&self, probability: f64) {
         self.0.switch.set_loss(probability);

@@ -43,6 +43,7 @@ struct State {
     held_up: Vec<Waker>,
     usual_delay: Duration,
     rare_delay: Duration,
+    least_delay: Duration,
     loss: f64,
     dial_time: Duration,
     slow_dials: usize,
@@ -55,7 +56,7 @@ impl State {
 
     fn delay(&self) -> Duration {
         let longest = if self.random.chance(RARE_DELAY_CHANCE) { self.rare_delay } else { self.usual_delay };
-        self.random.duration(Duration::ZERO, longest)
+        self.least_delay + self.random.duration(Duration::ZERO, longest)
     }
 }
 
@@ -72,6 +73,7 @@ impl Switch {
             held_up: Vec::new(),
             usual_delay: Duration::from_millis(2),
             rare_delay: Duration::from_millis(2),
+            least_delay: Duration::ZERO,
             loss: 0.0,
             dial_time: Duration::ZERO,
             slow_dials: 0,
@@ -122,6 +124,10 @@ impl Switch {
     pub fn set_delay(&self, usual: Duration, rare: Duration) {
         let mut state = self.0.lock();
         (state.usual_delay, state.rare_delay) = (usual, rare);
+    }
+
+    pub fn set_least_delay(&self, delay: Duration) {
+        self.0.lock().least_delay = delay;
     }
 
     pub fn set_loss(&self, probability: f64) {
