@@ -37,8 +37,6 @@ A shard used to vouch for an id only as of its newest commit. Under writes that 
 
 A wrong guess used to be dropped in mid-stage, which tells every shuffle relay. Between two stages it tells nobody.
 
-MEASURED
-
 ## What did not help
 
 **The CPU of a query has no hot spot.** For short queries on six nodes, and for the varied mix on 133, the largest function is `memmove`, with 4 to 6% from dozens of callers. The allocator has 8%, and no function of ours has 1%.
