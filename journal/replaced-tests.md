@@ -590,3 +590,5 @@ Four tests demanded that a frozen node restart a query, which [stand-ins](hedged
 ## Tests that refused `infer=true`
 
 Three tests sent it as an example of another store's parameter. Since [it is supported](reasoning.md), they send `inference` or `reasoning`, with the same assertions. `tests/tests/reasoning` demands the 400 where `infer` does not apply.
+`a_query_is_answered_although_its_second_attempt_meets_a_fault_too` struck as soon as a node had a task, and demanded two restarts. Those faults may now cost a stand-in each instead.
+It also strikes three seconds later, when the tasks are pinned, and then demands two restarts as before.

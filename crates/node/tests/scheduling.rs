@@ -202,19 +202,26 @@ fn a_long_attempt_waits_out_a_short_stall_and_is_not_started_again() {
 #[test]
 fn a_query_is_answered_although_its_second_attempt_meets_a_fault_too() {
     let faults = [World::kill, World::pause];
-    for (first, second) in faults.into_iter().flat_map(|first| faults.map(|second| (first, second))) {
+    let pairs = faults.into_iter().flat_map(|first| faults.map(|second| (first, second)));
+    // A stand-in can repeat a first task. Later ones have rows that are only on their node.
+    for ((first, second), delay) in pairs.flat_map(|pair| [(pair, Duration::ZERO), (pair, 3 * SECOND)]) {
         sim::run(1, async |world| {
             let cluster = loaded(&world, 9, 600).await;
             let is_working = |node: &NodeId| cluster.node(*node).tasks_running() > 0;
             let faults = async {
                 cluster.wait_until("node 4 has a task", || is_working(&4)).await;
+                sleep(delay).await;
                 first(&world, 4);
                 let substitute = || [5, 6].into_iter().find(is_working);
                 cluster.wait_until("another replica has a task", || substitute().is_some()).await;
-                second(&world, substitute().unwrap());
+                let substitute = substitute().unwrap();
+                sleep(delay).await;
+                second(&world, substitute);
             };
             tokio::join!(long_query(&cluster), faults);
-            assert!(cluster.node(ENTRY).failed_attempts() >= 2);
+            let entry = cluster.node(ENTRY);
+            let stand_ins = if delay.is_zero() { entry.peers().repeated_calls() } else { 0 };
+            assert!(entry.failed_attempts() + stand_ins >= 2, "after {delay:?}");
         });
     }
 }

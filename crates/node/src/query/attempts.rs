@@ -276,6 +276,7 @@ impl Query<'_> {
         if newest.number != number || running.len() >= ATTEMPTS_AT_ONCE_MAX {
             return Ok(None);
         }
+        router.note_silent_replicas(&newest.plan.layout.placement, node);
         router.note_stall(node);
         let replicas = router.choose(&newest.plan.layout.placement)?.replicas;
         // After an outage every replica is behind, and a second attempt would only wait beside the first.

@@ -209,6 +209,19 @@ impl<'a> Router<'a> {
         failing_for
     }
 
+    /// Notes a stall of each node that could take the place of `node`, and fails its pings. No attempt will be started on
+    /// those, so the verdict on their shard would wait for each one's connection to be given up in turn.
+    pub fn note_silent_replicas(&mut self, placement: &Placement, node: NodeId) {
+        for other in placement.shards_of(node).flat_map(Shard::serving) {
+            if other != node
+                && self.peers.fails_pings(other)
+                && self.failures.iter().all(|it| it.node != other)
+            {
+                self.note_stall(other);
+            }
+        }
+    }
+
     /// As [`Router::note_stall`], for an attempt on `replicas` that has ended because of `node`. It fails if no
     /// further attempt could do better.
     pub fn note_failure(
