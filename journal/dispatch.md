@@ -58,7 +58,9 @@ On 1d50e12e it could not be shown again: 60 logs of that seed, 24 of the seeds 0
 
 The change gains no speed, and its cost was not measured. It adds about 350 lines, and 420 of tests.
 
-## What is left of this step
+## What was left of this step
+
+[Hedged calls](hedged-calls.md) have since settled the first four.
 
 1. **Replicas are still chosen once for an attempt,** by `node/src/query/routing.rs`, and `engine/attempt.rs` makes the header and the cells from them.
    `dispatch` only looks them up. To choose, it needs each shard's serving replicas, which its `Layout` has, and the order of preference, which `routing.rs` has.
