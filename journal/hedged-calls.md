@@ -57,8 +57,28 @@ In the stalled run on 99 nodes the slowest 1% took 153 ms. Of those, 79 passed b
 
 - **Looking at a late call from within the query's job.** Each look queued for a core and was charged. In the simulation an entry node at twice its zone's capacity then refused queries, although not one call had been hedged. A race is now a task of its own.
 - **A wrong guess about that failure:** that hedges were moving work to busy nodes. The rule that came of it has stayed. A node makes no guess while it has queues, and none towards a node that is known to have any.
+- **A shard that was cut off was reported after 14.7 s, in place of 5.** The stand-ins had pinged its other replicas, so no attempt was started on those, and the verdict waited for each one's connection in turn. A stall now counts against every replica that fails its pings.
+
+## Rows that wait between stages
+
+A cell can be given to another head only if the entry node has its input. Of 30,800 stages of both mixes on 99 nodes, 6% were pinned by their rows: 850 had rows that stayed on their shards,
+600 had rows that were sent straight to a shard, and 400 had rows at a shuffle relay. They are the stages of the long queries.
+
+| way | what speaks against it |
+| --- | --- |
+| Let a megabyte pass through the entry node. | The scenario `hops` allows it 5% of a query's bytes. Not built. |
+| Send each batch to two relays. | With six cells, 36 more messages for each stage, and a third more bytes. Not built. |
+| Run the previous stage again. | The planner has acted on its counts, which a second run need not repeat. Not built. |
+| Leave a spare of each batch on its sender. | Built, but not timed: [the patch](variants/spare-rows-for-shuffle-relays.patch). |
+
+In that patch only a relay's own rows go to a second node, and a stand-in fetches all spares when it needs them. Thin rows that are to stay on their shards, or are all for one relay, wait there too.
+In the simulation of 42 nodes, no query started again when any of eleven members was frozen at any of three moments, where before a frozen relay restarted it.
+It is not merged for three reasons. Its gain and its cost in bytes are not measured. Its spares count as shipped rows, which `hops` limits to three for each node.
+And with it `the_entry_node_learns_which_member_is_frozen` fails: the entry node did not suspect the fourth victim. The guess is that it had just pinged that node as a stand-in, and so did not again.
+Compare with `scripts/stragglers --mix main --rate 50 --spare 9 --stall-share 0.03`, which leaves the entry nodes and the voters alone.
 
 ## Not done
 
+- Overload and a frozen zone were checked only by the simulated tests of `overload.rs`. The script's phase `frozen` has not been run, and six nodes have not been timed.
 - A query whose `Intern` meets a stalled node waits as before, and then starts again. For a query's constants, the attempt could instead take the replica that answers first, since nothing has run by then.
 - The hedging of whole queries could not be deleted, because pinned calls need it. Repeatable calls reach it only when no stand-in is left.
