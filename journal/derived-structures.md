@@ -58,11 +58,12 @@ The five changes to hops were not timed one by one.
 | evidence count | 13.1, 11.1 | 8.8 | 6.8, 7.2 |
 | gene to trials | 13.5, 13.9 | 10.9 | 10.9, 12.7 |
 | disease subtree | 1.8 | 1.6 | |
-| papers on a compound | 1.7 | **2.5** | |
+| papers on a compound | 1.7, 1.8, 1.9 | **2.5** | **2.0, 2.0** |
 | the count under the root | 573, 572 | | 225 |
 | classes of the type hub, with the budget already full of other lists | 1,982, 1,817 | | 1,608 |
 
-Papers on a compound were measured once, for three seconds, in which lists may have been made. Runs in which the machine's load had the node refuse queries are left out.
+Papers on a compound take a little more CPU, and their p99 fell from 18 and 19 ms to 13 and 14. Lists may have been made during the run with 2.5. The oracle checked 1,800 answers of all builds on that shard, and none was wrong.
+Runs in which the machine's load had the node refuse queries are left out.
 By the profile of the root, the walk was a sixth of it and the join's probe a fifth. The structures alone gain only where they were off.
 
 ## What it costs
