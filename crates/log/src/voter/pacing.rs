@@ -109,18 +109,21 @@ impl Pacing {
         // The longer a write that has read something waits, the likelier it is to conflict.
         let is_blind = matches!(record.unwrapped().0, Record::Write(write) if write.reads.is_none());
         let (round, waited) = (&mut self.round, now - self.last_round);
-        if is_blind && self.credit == 0 && (has_company || round.records > 0) && now >= self.next_trial {
+        round.bytes += record.size_bytes();
+        if round.bytes >= GATHERED_BYTES_MAX {
+            // One that comes between two trials says nothing of the next.
+            if std::mem::take(&mut self.credit) > 0 {
+                self.next_trial = now + TRIAL_GAP;
+            }
+        } else if is_blind && self.credit == 0 && (has_company || round.records > 0) && now >= self.next_trial
+        {
             self.credit = CREDIT_EARNED;
         }
         round.has_waited |= waited < GATHERING;
         round.records += 1;
-        round.bytes += record.size_bytes();
         round.is_full = round.records >= GATHERED_WRITES_MAX;
         round.has_paid |= round.records > 1 && (round.is_full || waited >= GATHERING / 2);
         round.is_urgent |= !is_blind;
-        if round.bytes >= GATHERED_BYTES_MAX {
-            (self.credit, self.next_trial) = (0, now + TRIAL_GAP);
-        }
     }
 
     fn is_gathering(&self) -> bool {
