@@ -42,6 +42,10 @@ const CONTROL_LANE_AFTER: Duration = Duration::from_millis(100);
 const DETOUR_AFTER: Duration = Duration::from_millis(400);
 /// Time for a few elections.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
+/// A voter that first answers this late shows that an outage is ending. The other dials and an election then get more time,
+/// though less than a caller waits.
+const COMEBACK_AFTER: Duration = Duration::from_secs(2);
+const COMEBACK_TIME: Duration = Duration::from_millis(900);
 
 type Answer = Result<Result<ProbeReply, Surveying>>;
 
@@ -234,6 +238,7 @@ async fn own_round(shared: &Shared, mut lane: Lane) -> Result<ReadPoint> {
     let mut calls = FuturesUnordered::new();
     let mut targets = shared.reader.usual.lock().clone();
     let (mut ask_all_at, mut has_asked_all) = (started + HEDGE_AFTER, false);
+    let mut give_up_at = started + GIVE_UP_AFTER;
     let confirm = |voter: NodeId| async move { (voter, shared.env.net.call(voter, Confirm).await) };
     let mut between: Vec<NodeId> = shared.detour().into_iter().collect();
     let mut detours: FuturesUnordered<_> = between.iter().copied().map(confirm).collect();
@@ -264,7 +269,11 @@ async fn own_round(shared: &Shared, mut lane: Lane) -> Result<ReadPoint> {
                     incarnations.compare_own(reply.caller)?;
                     shared.hear_from(voter, reply.news);
                 }
-                latest.insert(voter, reply);
+                let answers = matches!(reply, Ok(Ok(_)));
+                let was_away = matches!(latest.insert(voter, reply), None | Some(Err(_)));
+                if answers && was_away && started.elapsed() >= COMEBACK_AFTER {
+                    give_up_at = started + GIVE_UP_AFTER + COMEBACK_TIME;
+                }
                 latest.retain(|&voter, reply| match reply {
                     Ok(Ok(reply)) => incarnations.is_current(voter, &reply.incarnations),
                     _ => true,
@@ -289,7 +298,7 @@ async fn own_round(shared: &Shared, mut lane: Lane) -> Result<ReadPoint> {
                     return Ok(read_point(news, readable));
                 }
             }
-            () = sleep_until(started + GIVE_UP_AFTER) => return Err(unavailable(shared, &latest)),
+            () = sleep_until(give_up_at) => return Err(unavailable(shared, &latest)),
             () = sleep_until(ask_all_at) => {
                 if lane == Lane::Queries && started.elapsed() >= CONTROL_LANE_AFTER {
                     lane = Lane::Control;
