@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use hexad_model::{Commit, Error, NodeId, Placement, RandomId, Result};
-use raft::prelude::{Entry, EntryType};
+use raft::prelude::{Entry, EntryType, MessageType};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -189,7 +189,12 @@ impl Voter {
         if voters(&state.layout) == self.raft_voters() {
             let latest = self.store.latest(RECALLED_BYTES_MAX);
             let mut sequencer = Sequencer::new(state, last, &[], self.shared.limits)?;
-            self.draw_numbers(&mut sequencer, &latest).into_iter().for_each(|it| self.propose(it));
+            let Some(numbers) = self.draw_numbers(&mut sequencer, &latest) else { return Ok(()) };
+            // Raft would send nothing more until the empty entry is answered. Its messages have not left, and are made again.
+            let raft = &mut self.raw.raft;
+            raft.msgs.retain(|message| message.get_msg_type() != MessageType::MsgAppend);
+            raft.mut_prs().iter_mut().for_each(|(_, progress)| progress.resume());
+            self.propose(numbers);
         }
         Ok(())
     }
