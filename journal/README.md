@@ -17,7 +17,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Derived structures](derived-structures.md): lists, columns and bitmaps in a shard of the full size, and hops that count in place
 - [Hubs at full size](hubs-at-size.md): more objects are spread, a quota for each task of a top-k, and `DISTINCT` by a bitmap
 - [A shard that is larger than memory](larger-than-memory.md)
-- [Bulk loads](bulk-load.md): the client builds the files; [loads that wait for nothing](loads-without-turns.md); [hundreds of loaders](many-loaders.md), [merging amid them](merging-amid-loads.md), and [bounding them at a shard](bounding-loaders.md); and [replacing a graph with a write token](replacing-graphs.md)
+- [Bulk loads](bulk-load.md): the client builds the files; [loads that wait for nothing](loads-without-turns.md); [hundreds of loaders](many-loaders.md), [merging amid them](merging-amid-loads.md), [bounding them at a shard](bounding-loaders.md), [cheaper loads](cheaper-loads.md), and [merging them in one pass](wide-merges.md); and [replacing a graph with a write token](replacing-graphs.md)
 - [Backups by files](backups-by-files.md)
 
 **Commits**
