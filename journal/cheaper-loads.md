@@ -35,7 +35,21 @@ A band for literals puts four times the dictionary on its machines. The rewrites
 
 The column for terms shows the fourth change, and the next two the third. The first two were not measured apart.
 
-MANY
+399 loaders of 100,000 triples at once, into eight nodes of 3 GiB with the band for literals, on 16 quiet cores. Three runs each, in turn. Every loader committed, and every count was exact.
+
+```sh
+scripts/many-loaders BINARY --nodes 8 --zones 1 --node-memory 3GiB --loaders 399 --triples 100000 --piped --bands= --merged
+```
+
+| | e7d4d146 | now |
+| --- | --- | --- |
+| until the last commit, s | 37.5, 37.8, 33.8 | 37.8, 39.2, 36.3 |
+| CPU of the loaders, s | 276, 248, 242 | 240, 229, 220 |
+| of the nodes, until they were at rest | 247, 237, 248 | 226, 218, 206 |
+
+**That is a tenth less CPU, and no sooner.** Such small loads mostly cost their files and their turns in the log. The script also counts the triples first, so for 30 s the nodes took only 32 runs, and the first change had little to do.
+
+At full size, with these changes, half the loaders had ended after about seven minutes and nine in ten after eight and a half. None failed, but [the last waited for one replica](wide-merges.md#at-full-size-one-replica-held-up-the-last-loads).
 
 ## What is left
 

@@ -27,7 +27,25 @@ One node of 4 GiB on two cores, started on the 400 runs that 399 loads of 375,00
 
 The last two rows differ by more than the profile explains, so some of that is noise. Amid real loads e7d4d146 would have had 192 runs by then, and so a part of its first pass behind it.
 
-QUERIES
+Beside eight chains a second (gene to trials and gene to disease) from the first moment, whose geometric mean was about 18 ms once all was merged:
+
+| | no more errors after, s | chains refused or timed out | 50 ms after, s | 27 ms after, s | all merged after, s |
+| --- | --- | --- | --- | --- | --- |
+| e7d4d146 | 67 | 24 of the first 42 | 277 | 284 | over 305 |
+| with 1 to 5 | 51 | 23 of the first 42 | 65 | 114, and once at 86 | 120 |
+
+The target was a third of the time and no refusal, so **both were missed.** The sixth change followed from this run.
+
+## At full size one replica held up the last loads
+
+With 1 to 5, the last 15 of 399 loaders waited over five minutes for one replica, whose machine had lost half its cores to its host. It had passed its limit of 384 runs.
+A replica that holds up a load hurries, and hurrying now meant a wide pass over each ordering. But a list is shorter only when its pass ends, and a load waits for the longest of six. **I had made that wait far longer than it was.**
+
+7. **While loads are open, a list that is too long gets narrow merges first,** at every pace. Each frees fifteen runs in a twenty-fifth of the time.
+8. **The limit is no longer the number that merges aim at.** A node of 3 GiB aims at 384 runs, and has loads wait from 640. Up to 1 GiB nothing has changed.
+9. **Once under sixteen loads are open, idle cores make any merge.** The other nodes had stood idle with some 37 runs.
+
+These three have not been run at that size. A replica that passes the higher limit still holds up every load, although its peers have the data.
 
 ## What is left
 
