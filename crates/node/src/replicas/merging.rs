@@ -123,6 +123,12 @@ impl Merging<'_> {
         }
     }
 
+    /// Whatever fits is left for one wide merge at the end.
+    fn runs_max_amid_loads(&self) -> usize {
+        let (allowed, to_come) = (self.shared.unread_runs_max(), self.open_loads() + SPARE_RUNS);
+        allowed.saturating_sub(to_come).max(allowed / 2)
+    }
+
     fn is_behind(&self) -> bool {
         self.follows_loads.load(Relaxed) || self.store.is_compaction_overdue()
     }
@@ -160,15 +166,13 @@ impl Merging<'_> {
             let turn = shared.compactions.acquire().await;
             let start = Instant::now();
             let has_stepped = if self.pace() == Pace::AmidLoads {
-                // Whatever fits is left for one wide merge at the end.
-                let (allowed, to_come) = (shared.unread_runs_max(), self.open_loads() + SPARE_RUNS);
-                let runs_max = allowed.saturating_sub(to_come).max(allowed / 2);
+                let runs_max = self.runs_max_amid_loads();
                 // A merge that a helper has left off may hold the memory that the dictionary's needs.
                 let cannot_wait = store.longest_list() > runs_max || !store.has_room_to_merge();
                 self.step(MergeChoice::Dictionary, true).await?
                     || cannot_wait && self.step(MergeChoice::ListsLongerThan(runs_max), false).await?
             } else {
-                self.step(MergeChoice::Any, store.is_compaction_urgent()).await?
+                self.step_for_open_loads_first(store.is_compaction_urgent()).await?
             };
             drop(turn);
             if !has_stepped {
@@ -192,12 +196,16 @@ impl Merging<'_> {
                 && let Ok(_turn) = self.shared.merge_helpers.try_acquire()
             {
                 let goes_on = match pace {
+                    // The last few change little, and may take long.
+                    Pace::AmidLoads if self.open_loads() < MANY_LOADS => {
+                        self.stint_on_idle_core(MergeChoice::Any).await
+                    }
                     Pace::AmidLoads => {
                         self.stint_on_idle_core(MergeChoice::Even(ARRIVED_PER_OPEN_LOAD * self.open_loads()))
                             .await
                     }
                     Pace::Usual => self.stint_on_idle_core(MergeChoice::Any).await,
-                    Pace::CatchingUp => self.step(MergeChoice::Any, self.are_joins_swamped()).await,
+                    Pace::CatchingUp => self.step_for_open_loads_first(self.are_joins_swamped()).await,
                 };
                 match goes_on {
                     Ok(true) => {}
@@ -222,6 +230,14 @@ impl Merging<'_> {
             used += cost;
         }
         Ok(used >= start.elapsed().mul_f64(IDLE_SHARE_MIN))
+    }
+
+    /// A wide merge shortens its list only at its end, and a load waits for all lists. Narrow ones let it pass far sooner.
+    async fn step_for_open_loads_first(&self, is_urgent: bool) -> Result<bool> {
+        let runs_max = self.runs_max_amid_loads().max(SWAMPING_RUNS);
+        let is_in_the_way = self.open_loads() > 0 && self.store.longest_list() > runs_max;
+        Ok(is_in_the_way && self.step(MergeChoice::ListsLongerThan(runs_max), is_urgent).await?
+            || self.step(MergeChoice::Any, is_urgent).await?)
     }
 
     async fn step(&self, choice: MergeChoice, is_urgent: bool) -> Result<bool> {

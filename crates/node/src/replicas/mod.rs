@@ -81,6 +81,8 @@ const UNREAD_AFTER: Duration = Duration::from_secs(30);
 const BUDGET_BYTES_PER_RUN: usize = 8 << 20;
 /// The first pass of merges leaves a sixteenth of them, and many more would slow writers.
 const UNREAD_RUNS_MAX: usize = 400;
+/// A node with memory for more runs than this takes the further ones twice over before loads wait for it.
+const RUNS_WITHOUT_SLACK: usize = 128;
 
 #[derive(Clone)]
 pub struct Replicas(Arc<Shared>);
@@ -211,7 +213,9 @@ impl Replicas {
 
     /// How many runs loads may now leave in a list, if that is more than usual.
     pub(crate) fn allowed_runs(&self) -> usize {
-        if self.0.is_unread() { self.0.unread_runs_max() } else { 0 }
+        // Merges aim at that number. A slow machine may pass it by far, rather than hold up every loader.
+        let aim = self.0.unread_runs_max();
+        if self.0.is_unread() { aim + aim.saturating_sub(RUNS_WITHOUT_SLACK) } else { 0 }
     }
 
     /// The newest snapshot of the shard that this node has, which is no older than `at_least`.

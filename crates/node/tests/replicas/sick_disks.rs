@@ -458,22 +458,28 @@ fn a_replica_that_a_load_did_not_count_stays_marked_until_it_has_synced_the_load
 
 #[test]
 fn loads_wait_for_the_merging_of_their_runs() {
-    check_whether_loads_wait(256 << 20, false, true);
+    check_whether_loads_wait(256 << 20, 40, false, true);
 }
 
 #[test]
 fn a_node_with_memory_for_more_runs_has_loads_wait_only_while_queries_read_it() {
-    check_whether_loads_wait(1 << 30, false, false);
-    check_whether_loads_wait(1 << 30, true, true);
+    check_whether_loads_wait(1 << 30, 40, false, false);
+    check_whether_loads_wait(1 << 30, 40, true, true);
 }
 
-fn check_whether_loads_wait(memory_bytes: usize, is_queried: bool, must_wait: bool) {
+/// Its merges aim at 144 runs.
+#[test]
+fn a_large_node_whose_merges_are_behind_takes_more_loads_than_they_aim_at() {
+    check_whether_loads_wait(1152 << 20, 155, false, false);
+}
+
+fn check_whether_loads_wait(memory_bytes: usize, loads: u64, is_queried: bool, must_wait: bool) {
     for_each_seed(async |world| {
         let mut config = TestConfig { memory_bytes, ..TestConfig::with_three_voters(6) };
         config.settings.load_timeout = 3600 * SECOND;
         let cluster = TestCluster::start_with(world, config).await;
         let (mut records, disk) = (Vec::new(), world.disk(4));
-        for token in 0..40 {
+        for token in 0..loads {
             records.push(stage(&cluster, token, &[4, 5, 6]).await);
         }
         // There is room to adopt a load, and none to merge two.
