@@ -90,6 +90,66 @@ fn a_string_in_a_filter_is_sought() {
 }
 
 #[test]
+fn an_equality_that_a_filter_hides_is_sought() {
+    let cluster = Cluster::builder().nodes(1).flag("--shards=2").start();
+    let (size, day) = (
+        ["", ".0", "e0"],
+        ["-01-01'^^xsd:date", "-12-31T23:59:59Z'^^xsd:dateTime", "-06-01T00:00:00+02:00'^^xsd:dateTime"],
+    );
+    // One in fifty is held by the dictionary.
+    let kind = |item: usize| if item % 50 == 7 { 2 } else { item / 100 % 2 };
+    let triples = |item| {
+        let (size, day) = (size[kind(item)], day[kind(item)]);
+        format!(":i{item} a :Item; :size {item}{size}; :day '{}{day} .\n", 1950 + item % 100)
+    };
+    load(&cluster, (0..10_000).map(triples).collect());
+    let of_year = |year| Vec::from_iter((year..10_000).step_by(100));
+    for (pattern, expected) in [
+        ("?i :size ?n FILTER(?n IN (3, 103, 7, 4.0, 4.5))", vec![3, 4, 7, 103]),
+        ("?i :day ?d FILTER(YEAR(?d) = 1960)", of_year(10)),
+        ("?i :day ?d FILTER(YEAR(?d) = 1957)", of_year(7)),
+        ("?i a :Item OPTIONAL { ?i :size ?n } FILTER(?n = 103)", vec![103]),
+    ] {
+        let query = format!("SELECT ?i {{ {pattern} }}");
+        assert_eq!(sorted(numbers(&cluster, &query)), expected, "{pattern}");
+        assert!(stages(&cluster, &query)[0].0.contains("seek a range"), "{pattern}");
+    }
+    let query = "SELECT ?n { ?i :size ?n FILTER(STR(?i) = 'urn:i12') }";
+    assert_eq!(numbers(&cluster, query), [12]);
+    assert!(stages(&cluster, query).iter().all(|(steps, _)| !steps.contains("filter")));
+}
+
+#[test]
+fn labels_and_projected_text_come_last() {
+    const LINKS: usize = 60_000;
+    let cluster = Cluster::builder().nodes(1).flag("--shards=2").start();
+    // A thing has no label, one or two.
+    let labels =
+        (0..900).flat_map(|thing| (0..thing % 3).map(move |it| format!(":t{thing} :label 'l{it}' .\n")));
+    load(
+        &cluster,
+        (0..LINKS).map(|link| format!(":i{link} :about :t{} .\n", link % 900)).chain(labels).collect(),
+    );
+    for (label, least) in [("?t :label ?l", 0), ("OPTIONAL { ?t :label ?l }", 1)] {
+        let query = format!("SELECT (COUNT(?i) AS ?n) {{ ?i :about ?t . {label} }} GROUP BY ?t ?l");
+        let counts = (0..900).flat_map(|thing| vec![(LINKS - thing).div_ceil(900); (thing % 3).max(least)]);
+        assert_eq!(sorted(numbers(&cluster, &query)), sorted(counts.collect()));
+        let steps: String = stages(&cluster, &query).into_iter().map(|(steps, _)| steps).collect();
+        assert!(steps.find("group by").unwrap() < steps.find("label").unwrap(), "{steps}");
+    }
+
+    // It has far more text than one piece takes.
+    let query = "SELECT (CONCAT(STRAFTER(STR(?i), ':'), '-of-some-length') AS ?x) (STR(?t) AS ?y) ?i { ?i :about ?t }";
+    let row = |link| {
+        [format!("\"i{link}-of-some-length\""), format!("\"urn:t{}\"", link % 900), format!("<urn:i{link}>")]
+            .to_vec()
+    };
+    let rows = cluster.select(1, &[PROLOGUE, query].concat());
+    assert!(rows.len() == LINKS && BTreeSet::from_iter(rows) == (0..LINKS).map(row).collect());
+    assert!(stages(&cluster, query).iter().all(|(steps, _)| !steps.contains("bind")));
+}
+
+#[test]
 fn rows_are_ruled_out_before_they_multiply() {
     const ITEMS: usize = 8_000;
     let cluster = Cluster::builder().nodes(1).flag("--shards=4").start();

@@ -9,10 +9,12 @@ mod anchors;
 mod cycle;
 mod describe;
 mod identity;
+mod labels;
 mod lower;
 pub mod order;
 mod paging;
 mod prepared;
+mod projection;
 mod shape;
 mod sources;
 mod tags_in_deletes;
@@ -20,9 +22,11 @@ mod tree;
 mod vars;
 
 pub use cycle::cyclic_core;
+pub use labels::Labelled;
 pub use lower::{Keyed, equals_only_itself, lower, lower_if_short};
 pub use paging::{RowOrder, TieBreakers};
 pub use prepared::Prepared;
+pub use projection::Projection;
 pub use sources::Source;
 pub use tags_in_deletes::check_tags_in_deletes;
 pub use tree::{

@@ -23,6 +23,9 @@ const MEMTABLE_SAMPLES: usize = 16;
 /// So many values of a range are sought in each run, if the largest has so many entries there.
 const RUN_SAMPLES: u64 = 16;
 const SAMPLED_ENTRIES_MIN: u64 = 4096;
+/// If the pairs of a range have so many entries on average, they fill whole blocks, and up to so many are counted one by one.
+const HEAVY_ENTRIES_MIN: u64 = 512;
+const HOPPED_VALUES_MAX: u64 = 16;
 const ALL_KEYS: Range<Key> = [0; 3]..[u64::MAX; 3];
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -116,10 +119,26 @@ fn in_run(run: &IndexRun, prefix_len: usize, bounds: Option<&Range<Key>>) -> Res
     let entries = end.entries - start.entries;
     let distinct_next = match prefix_len {
         0 => (entries as f64 / all_entries as f64 * distinct_firsts as f64) as u64,
+        1 if entries > HEAVY_ENTRIES_MIN * (end.pairs - start.pairs)
+            && let Some(values) = few_values(run, start.entries..end.entries)? =>
+        {
+            values
+        }
         1 => end.pairs - start.pairs,
         _ => entries,
     };
     Ok(Estimate { entries, distinct_next })
+}
+
+/// A directory counts a pair once for each block that has it. So this hops from each to the next. `None` if they are many.
+fn few_values(run: &IndexRun, mut entries: Range<u64>) -> Result<Option<u64>> {
+    for values in 0..=HOPPED_VALUES_MAX {
+        if entries.is_empty() {
+            return Ok(Some(values));
+        }
+        entries.start = rank(run, &keys_with(&key_at(run, entries.start)?[..2]).end)?.entries;
+    }
+    Ok(None)
 }
 
 pub(crate) fn rank(run: &IndexRun, key: &Key) -> Result<Rank> {

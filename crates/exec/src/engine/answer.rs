@@ -58,7 +58,7 @@ pub(super) async fn answer(
     select: &Select,
     sink: &mut dyn AnySink,
 ) -> Result<()> {
-    let (rows, ops) = planner.last_rows().await?;
+    let (rows, ops) = planner.last_rows(select).await?;
     let batches = Driver::new(context, &ops, Feed::buffer(context, rows), usize::MAX)?;
     let wants_ids = AtomicBool::new(false);
     let mut pieces = pin!(with_text(context, &select.columns, batches, &wants_ids));

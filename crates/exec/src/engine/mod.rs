@@ -7,6 +7,7 @@ mod ahead;
 mod answer;
 mod attempt;
 mod constants;
+mod projection;
 
 use std::sync::Arc;
 
@@ -17,8 +18,9 @@ use hexad_scheduler::{Peers, Scheduler};
 use tokio::time::Instant;
 
 pub use self::answer::AnswerSink;
-use self::answer::{AnySink, answer};
+use self::answer::AnySink;
 pub use self::attempt::{Attempt, Explain, Outcome};
+use self::projection::answer;
 use crate::budget::Limits;
 use crate::dispatch::census::Census;
 use crate::dispatch::{Dispatcher, Ending, Resources};

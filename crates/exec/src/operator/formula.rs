@@ -21,7 +21,7 @@ const STEPS_PER_ROW: usize = 32;
 const BY_IDS_OPERATORS_MAX: usize = 32;
 
 /// An evaluator that gives way to other tasks when its rows are costly, and whose memory is reserved.
-pub(super) struct Metered<'e> {
+pub(crate) struct Metered<'e> {
     pub evaluator: Evaluator<'e>,
     grant: Grant,
     base_bytes: usize,

@@ -42,6 +42,7 @@ use self::coroutine::coroutine;
 pub(crate) use self::coroutine::{Rows, paced};
 pub(crate) use self::driver::Driver;
 pub(crate) use self::feed::{Feed, once, read, read_source};
+pub(crate) use self::formula::Metered;
 pub(crate) use self::graph::{GraphState, Loaded, read_visited};
 pub(crate) use self::graph_filter::{Verdicts, keep_allowed_graphs};
 pub(crate) use self::matching::estimate;

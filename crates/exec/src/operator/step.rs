@@ -21,7 +21,7 @@ pub(super) trait Operator: Send {
 
 pub(super) type BoxOperator<'a> = Box<dyn Operator + 'a>;
 
-pub(super) enum Step {
+pub(crate) enum Step {
     Rows(Batch),
     /// It has more to do, but this is a good moment for a pause.
     Worked,

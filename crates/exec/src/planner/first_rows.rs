@@ -9,7 +9,8 @@
 
 use futures::future::BoxFuture;
 use hexad_model::{Format, Result};
-use hexad_plan::{Plan, Select, Source, TieBreakers, Var, VarSet};
+use hexad_plan::order::Atom;
+use hexad_plan::{Kind, Plan, Select, Source, TieBreakers, Var, VarSet};
 
 use super::first_values::Key;
 use super::fragment::FILTER_CAP_FACTOR;
@@ -21,6 +22,8 @@ const FIRST_CAP_ROWS: f64 = 512.0;
 const CAP_GROWTH: u64 = 64;
 /// The most that a window grows by at once. A search's cap is this much higher than that of the try before it.
 const WINDOW_GROWTH: u64 = 16;
+/// The first window has this many times the values that are expected to be enough.
+const WINDOW_MARGIN: f64 = 8.0;
 const WINDOW_SHRINKAGE: u64 = 8;
 /// How many of a search's tries may reach the cap, beside one for each variable of the order.
 const SETBACKS_MAX: usize = 6;
@@ -100,12 +103,14 @@ impl Planner<'_> {
         let first_cap = self.tuned(FIRST_CAP_ROWS) / (self.shards() as f64).sqrt()
             * if select.distinct { FILTER_CAP_FACTOR } else { 1.0 };
         let mut cap = Some(needed.saturating_mul(2).max(first_cap as u64).max(1));
+        let mut is_long = !select.takes_any_rows() && Box::pin(self.is_surely_long(select, cap)).await?;
         loop {
-            let rows = self.try_select(Fragment::unit(), select, cap, place).await?;
-            if !self.truncated || (select.takes_any_rows() && rows.rows >= needed as f64) {
-                return Ok(rows);
+            if !std::mem::take(&mut is_long) {
+                let rows = self.try_select(Fragment::unit(), select, cap, place).await?;
+                if !self.truncated || (select.takes_any_rows() && rows.rows >= needed as f64) {
+                    return Ok(rows);
+                }
             }
-            drop(rows);
             if let Some(cap) = cap.filter(|_| !select.takes_any_rows())
                 && let Some(rows) = Box::pin(self.search_first_rows(select, needed, cap)).await?
             {
@@ -113,6 +118,22 @@ impl Planner<'_> {
             }
             cap = cap.and_then(|cap| cap.checked_mul(CAP_GROWTH));
         }
+    }
+
+    /// Whether a try would reach the `cap`, going by statistics that take no call.
+    async fn is_surely_long(&self, select: &Select, cap: Option<u64>) -> Result<bool> {
+        if !matches!(&select.input.kind, Kind::Group(group) if group.filters.is_empty()) {
+            return Ok(false);
+        }
+        let rows_min = cap
+            .map_or(f64::INFINITY, |cap| cap as f64 * self.shards() as f64 * self.tuned(CAP_GROWTH as f64));
+        let is_long = |all: Atom| {
+            let values = |var: &Var| all.column(*var).map_or(1.0, |column| column.distinct);
+            let different =
+                if select.distinct { select.columns.iter().map(values).product() } else { all.rows };
+            all.rows.min(different) > rows_min
+        };
+        Ok(self.size_of_scans(&select.input).await?.is_some_and(is_long))
     }
 
     /// Solutions that include the first `needed`, of a pattern that has reached `cap`. `None` if the search does not pay.
@@ -212,7 +233,9 @@ impl Planner<'_> {
         // To try more values than the pattern has rows would cost more than to find all of those.
         let (mut window, values_max) = if fixed.is_unit() {
             let all = self.statistics().member_atom(&select.input, &VarSet::default()).await?;
-            (needed, search.cap.max(all.rows as u64))
+            let rows_per_value = all.column(key.var).map_or(1.0, |column| all.rows / column.distinct);
+            let window = needed as f64 * self.tuned(WINDOW_MARGIN) / rows_per_value;
+            ((window.ceil() as u64).clamp(1, needed.max(1)), search.cap.max(all.rows as u64))
         } else {
             (1, search.cap)
         };

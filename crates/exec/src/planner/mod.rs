@@ -25,6 +25,7 @@ mod fragment;
 mod graphs;
 mod group;
 mod guesses;
+mod labels;
 mod late_page;
 mod moves;
 mod path_pages;
@@ -49,7 +50,7 @@ mod triple;
 use std::sync::Arc;
 
 use hexad_model::{AllowedGraphs, Id, Result};
-use hexad_plan::{Program, Slot, Var, VarSet};
+use hexad_plan::{Program, Select, Slot, Var, VarSet};
 use hexad_runtime::Memory;
 
 pub use self::explain::StagesSoFar;
@@ -160,8 +161,7 @@ impl<'a> Planner<'a> {
     }
 
     /// Brings the query's solutions here, and gives them with the operators that make the answer of them.
-    pub async fn last_rows(&mut self) -> Result<(Arc<Buffer>, Vec<Op>)> {
-        let select = &self.program.select;
+    pub async fn last_rows(&mut self, select: &Select) -> Result<(Arc<Buffer>, Vec<Op>)> {
         let is_whole = self.path_parts(select).is_none();
         if is_whole
             && select.offset > 0

@@ -29,6 +29,14 @@ impl Planner<'_> {
         order: &ConcatOrder,
         outer: VarSet,
     ) -> Result<Fragment> {
+        if keys.len() > 1
+            && seed.is_unit()
+            && outer.is_empty()
+            && let Some(groups) =
+                Box::pin(self.aggregate_before_label(input, keys, aggregates, order)).await?
+        {
+            return Ok(groups);
+        }
         // Without `GROUP BY` there is a group even if nothing matches, and so one for each tested row.
         let mut tested_rows = None;
         if keys.is_empty() && !outer.is_empty() {

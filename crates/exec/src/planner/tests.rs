@@ -75,7 +75,7 @@ impl Case {
 
             let (resources, caches) = (Resources::new(&budget, &scheduler, &job), Caches::new(&env.memory));
             let mut planner = Planner::new(query, &mut script, scripted::layout(), site, resources, &caches);
-            scheduler.run(&job, planner.last_rows()).await.unwrap();
+            scheduler.run(&job, planner.last_rows(&program.select)).await.unwrap();
             planner.finish().unwrap();
 
             let describer = Describer { program, constants: &constants };

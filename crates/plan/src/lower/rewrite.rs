@@ -129,6 +129,19 @@ pub(super) fn is_negation(input: &Plan, filter: &Expr) -> bool {
         && condition.iter().all(is_own)
 }
 
+/// Whether `input` is `left OPTIONAL { triples }`, and `var` is bound exactly in the rows that the triples have matched.
+pub(super) fn is_bound_only_by_optional(input: &Plan, var: Var) -> bool {
+    let Kind::Optional { left, right, condition: None } = &input.kind else { return false };
+    let is_plain = matches!(&right.kind, Kind::Group(group) if group.members.is_empty());
+    is_plain && right.certain.contains(var) && !left.mentions.contains(var)
+}
+
+/// Those rows of such an `OPTIONAL`. They may be found from either side.
+pub(super) fn require_optional(optional: Plan) -> Plan {
+    let Kind::Optional { left, right, .. } = optional.kind else { unreachable!("it is an OPTIONAL") };
+    join(*left, *right)
+}
+
 /// The `NOT EXISTS` that [`is_negation`] found. It stops at the first match, and can be tried earlier.
 pub(super) fn not_exists(optional: Plan, outcome: Var) -> Plan {
     let Kind::Optional { left, right, condition } = optional.kind else { unreachable!("it is a negation") };
