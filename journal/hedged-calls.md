@@ -79,6 +79,6 @@ Compare with `scripts/stragglers --mix main --rate 50 --spare 9 --stall-share 0.
 
 ## Not done
 
-- Overload and a frozen zone were checked only by the simulated tests of `overload.rs`. The script's phase `frozen` has not been run, and six nodes have not been timed.
+- Overload was checked only by the simulated tests of `overload.rs`, and six nodes have not been timed. A frozen zone was tried once, on 18 nodes and a busy machine: the p99 was 24 ms before and 21 after, with no error.
 - A query whose `Intern` meets a stalled node waits as before, and then starts again. For a query's constants, the attempt could instead take the replica that answers first, since nothing has run by then.
 - The hedging of whole queries could not be deleted, because pinned calls need it. Repeatable calls reach it only when no stand-in is left.
