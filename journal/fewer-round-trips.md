@@ -31,13 +31,37 @@ Each has [a test](../crates/node/tests/round_trips.rs) that counts trips by the 
 | With several places, their counts come with the constants' ids. | 5, 4 |
 | A last task brings up to 32 KiB of text, by its shard's part of 1 MiB, and not 64 terms. | 4, 3 |
 | The text of a long `VALUES` list is taken from the query. | 3, 2 |
-| Where there are heads, a stage with up to 2 MiB of rows is [direct](../crates/exec/src/dispatch/direct.rs), and not only one with 64 KiB. | 6, 3 |
 
 A shard used to vouch for an id only as of its newest commit. Under writes that is often later than the snapshot, and the id was then fetched again. It now names the earliest commit that it can.
 
 A wrong guess used to be dropped in mid-stage, which tells every shuffle relay. Between two stages it tells nobody.
 
+## Measured
+
+32 shards with bands, 10 million triples, tokens and three entry nodes, at 10 ms a round trip. The varied mix, with the new seed 7301, ran at 25/s for 14 s beside 10,000 written triples/s.
+That is a fifth of a commit for each trip, and the main job has about twice that. Each is one run on a busy machine, and no checked answer was wrong. The later build also has all else that changed that day.
+
+| geometric mean, ms | short | medium | long | messages for a query, with the writes' |
+| --- | --- | --- | --- | --- |
+| 7c73128f | 45 | 81 | 158 | 115 |
+| 175d85a1, sent as forms, which still wait for their token | 43 | 67 | 137 | 120 |
+| **175d85a1** | **32** | **54** | **124** | 119 |
+| without writes: 7c73128f | 43 | 74 | 151 | 37 |
+| 175d85a1 | 32 | 52 | 130 | 36 |
+
+So the token's overlap alone saves one trip. That leaves about 3, 5 and 11, where the aims are 2, 4 and 9.
+
+**A short query on six nodes became no cheaper:** 1.72 ms against 7c73128f's 1.61, side by side at 500/s. We did not find out which change costs that.
+
 ## What did not help
+
+**[Direct stages of up to 2 MiB](variants/fewer-round-trips/larger-direct-stages.patch)** where there are heads, in place of 64 KiB. They gained on one machine, and not at the full size.
+They also break the scenario `hops`, which lets 5% of a chain's bytes reach the entry node. So they were taken out again.
+
+| ms, before and after; one run each | gene to trials | evidence count | |
+| --- | --- | --- | --- |
+| 32 local shards, 10 ms a trip, geometric mean | 159, 110 | 187, 155 | 9% fewer messages |
+| 399 machines, median | 229, 233 | 228, 212 | the p99 of all queries: 535, 552 |
 
 **The CPU of a query has no hot spot.** For short queries on six nodes, and for the varied mix on 133, the largest function is `memmove`, with 4 to 6% from dozens of callers. The allocator has 8%, and no function of ours has 1%.
 

@@ -9,3 +9,5 @@ so it has that budget, and is made only once readers have paid for it.
 - An IRI that is under 14 bytes or over 128, or that would be cut inside a character, is read from its block. So is one whose stem finds no room: there is one stem for each 1,024 IRIs.
   If under a quarter of the slots would be filled, none are kept. That is so where IRIs end in long names or UUIDs.
 - A purge replaces the pieces that held an erased term. The slots are then not of the same runs, so no reader gets them, and the next review drops them within seconds.
+
+**Gain.** The prototype took 26% off all paths, 24% off the hub star and 18% off the pipeline batch, for 42 MB in a shard of 50 million triples. This version has not been timed by itself.

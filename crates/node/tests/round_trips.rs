@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use hexad_log::ReadPoint;
 use hexad_model::{AnswerRows, Result};
-use hexad_node::testing::{TestCluster, TestConfig, count_rows, query_request};
+use hexad_node::testing::{TestCluster, count_rows, query_request};
 use hexad_node::{AnswerSink, Confirmation, Node};
 use hexad_runtime::sim::{self, World};
 use tokio::time::{Instant, sleep};
@@ -136,28 +136,5 @@ fn listed_values_are_not_fetched_as_text() {
         let pattern = |half| format!("VALUES ?o {{ {} }} ?m <x:q> ?o . ?m <x:r> []", list(half));
         let patterns = (0..2).map(pattern);
         assert_eq!(round_trips(&world, &cluster(&world).await, patterns, (1, SUBJECTS / 2)).await, 2);
-    });
-}
-
-#[test]
-fn thousands_of_rows_pass_through_the_entry_node_and_not_through_heads() {
-    sim::run(1, async |world| {
-        let mut config = TestConfig::new(42);
-        config.memory_bytes = 3 << 30;
-        let cluster = TestCluster::start_with(&world, config).await;
-        let triple =
-            |s: String, p: &str, o: String| [format!("<x:{s}"), format!("<x:{p}"), format!("<x:{o}")];
-        let first = (0..100).map(|it| triple("s".into(), "p", format!("m{it}")));
-        let second = (0..8_000).map(|it| triple(format!("m{}", it % 100), "q", format!("n{it}")));
-        let third = (0..40_000).map(|it| triple(format!("n{it}"), "r", format!("m{}", it % 99)));
-        for part in Vec::from_iter(first.chain(second).chain(third)).chunks(5_000) {
-            cluster.insert(1, part).await.unwrap();
-        }
-        sleep(Duration::from_secs(2)).await;
-        let pattern =
-            "{ SELECT (COUNT(*) AS ?c) { <x:s> <x:p> ?m . ?m <x:q> ?n . ?n <x:r> ?o FILTER(?o != ?m) } }";
-        let patterns = std::iter::repeat_n(pattern.to_owned(), 3);
-        // One for each stage.
-        assert_eq!(round_trips(&world, &cluster, patterns, (2, 1)).await, 3);
     });
 }

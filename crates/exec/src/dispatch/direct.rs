@@ -9,7 +9,6 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hexad_model::Result;
-use hexad_runtime::Pool;
 
 use super::relayed::HELD_BYTES_MAX;
 use super::stages::{Tally, Work};
@@ -20,27 +19,11 @@ use crate::worker::{Context, hand_out};
 
 /// The most that the tasks may take along, and that they may be expected to give.
 const ROWS_BYTES_MAX: f64 = 65_536.0;
-/// Heads take two trips for a stage, and pass its rows on twice more. So where there are any, the entry node takes up to this much,
-/// if that is no more than one part in so many of its free memory for queries (journal/fewer-round-trips.md).
-const ROWS_BESIDE_HEADS_BYTES_MAX: f64 = 2_097_152.0;
-const FREE_MEMORY_PARTS: usize = 384;
+/// Each task may return its equal part of this, so that some skew or a low estimate still needs no exchange.
+const RETURNED_BYTES_MAX: f64 = 4.0 * ROWS_BYTES_MAX;
 /// All tasks start at once, and may meet on the smallest node. These bound them, and all their copies of the query's text.
 pub(super) const TASKS_MAX: usize = 256;
 const COPIED_BYTES_MAX: usize = 1 << 20;
-
-fn rows_bytes_max(context: &Context) -> f64 {
-    if !context.header.cells.have_heads() {
-        return ROWS_BYTES_MAX;
-    }
-    let memory = &context.worker.env.memory;
-    let free_bytes = memory.limit(Pool::Query).saturating_sub(memory.used(Pool::Query));
-    ((free_bytes / FREE_MEMORY_PARTS) as f64).clamp(ROWS_BYTES_MAX, ROWS_BESIDE_HEADS_BYTES_MAX)
-}
-
-/// Each task may return its equal part of this, so that some skew or a low estimate still needs no exchange.
-fn returned_bytes_max(rows_bytes_max: f64) -> f64 {
-    2.0 * (rows_bytes_max + ROWS_BYTES_MAX)
-}
 
 /// `passing_bytes` are the rows that would come to the entry node only to be sent on.
 pub(super) fn suits(context: &Context, work: &Work, passing_bytes: f64) -> bool {
@@ -58,9 +41,7 @@ pub(super) fn suits(context: &Context, work: &Work, passing_bytes: f64) -> bool 
             .map(|task| task.source.size_bytes())
             .sum::<usize>();
     let ops_bytes: usize = pipelines.iter().map(|pipeline| physical::size_bytes(&pipeline.ops)).sum();
-    let bytes_max = rows_bytes_max(context);
-    passing_bytes.max(carried_bytes as f64)
-        <= context.worker.tuned(bytes_max).min(returned_bytes_max(bytes_max))
+    passing_bytes.max(carried_bytes as f64) <= context.worker.tuned(ROWS_BYTES_MAX).min(RETURNED_BYTES_MAX)
         && (ops_bytes + context.header.text_bytes()) * tasks.len() <= COPIED_BYTES_MAX
         && context.may_call_directly(tasks.iter().map(|task| task.shard))
 }
@@ -88,8 +69,7 @@ impl Dispatcher<'_> {
         }
         grant.reserve_required(handed_bytes, "handing rows to the shards")?;
         let equal_part = |bytes: f64| worker.tuned(bytes).min(bytes) / tasks.len() as f64;
-        let bytes_max = rows_bytes_max(context);
-        let head_bytes_max = equal_part(returned_bytes_max(bytes_max)).min(bytes_max) as usize;
+        let head_bytes_max = equal_part(RETURNED_BYTES_MAX).min(ROWS_BYTES_MAX) as usize;
         let output = Arc::new(Output {
             // A reply has the rows of many tasks, so not even the last ones may ride in it beyond their part.
             task_bytes_max: if output.is_for_entry() { head_bytes_max } else { output.task_bytes_max },
