@@ -34,6 +34,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [What hundreds of nodes cost six voters](voters-at-width.md): relays for snapshots, handshakes and cold starts
 - [Bringing commits to a thousand replicas](fan-out.md), and [the log when a machine falls silent](silent-machines.md)
 - [What a write costs among 325 shards](write-look-ups.md), and [on six nodes](write-costs.md); [fewer rounds, and the slowest shard](group-commit.md)
+- [The syncs that a write, a read and an election wait for](syncs-in-sequence.md), and [feeds and look-ups among hundreds of nodes](feeds-and-look-ups-at-width.md)
 - [What an update has read](update-conflicts.md), [one copy of its earlier changes](overlays.md), and [idempotency keys](idempotency-keys.md)
 - [Updates of any size](large-updates.md)
 - [Writes that did something other than what was sent](misread-writes.md): keys, conditions, names and parameters

@@ -16,6 +16,6 @@
 - Those that waited filled the node's memory for requests, so that writes to other graphs got 429s. They now have a quarter of that pool, and those beyond it get the 429. A first attempt changed nothing, since an update tries again after any overload and so went on waiting. Test: `fixed/J49-held-writers-leave-room.py`.
 
 **A further remainder,** found when the controls of the tests below failed too. The leader measures an attempt from the opening of its load, and waits at most 5 s for the next. But a load opens only once the changes outgrow a record.
-An aggregate or a `SERVICE` does its work before that. With default settings, an `INSERT` from a `GROUP BY` that takes 13 s got a 409 after 48 s, beside ten small writes a second. The write would have to tell the leader how long it ran. That has not been tried.
+An aggregate or a `SERVICE` does its work before that. With default settings, an `INSERT` from a `GROUP BY` that takes 13 s got a 409 after 48 s, beside ten small writes a second. The write would have to tell the leader how long it ran. [A patch](../variants/turn-after-a-slow-start.patch) has the leader tell that from the age of the write's snapshot instead. It compiles, and has not been run against the script.
 
 **Expected to fail:** `J49-update-with-a-slow-start.py`, `J49-long-update-gets-no-turn.py` and `J49-large-update-beside-large-updates.py`.
