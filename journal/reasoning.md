@@ -31,6 +31,29 @@ So an expansion of over 48 patterns now first asks which properties are in use, 
 
 ## Checks
 
-- **Random ontologies** (`tests/tests/reasoning`): a reference applies the rules to all triples, and a second cluster holds its result. 27 queries for each ontology, with paths, `OPTIONAL`, `MINUS`, `EXISTS`, `GRAPH` and counts, give the same rows on both. 200 ontologies passed, half of them on four shards with scrambled plans.
+- **Random ontologies** (`tests/tests/reasoning`): a reference applies the rules to all triples, and a second cluster holds its result. 27 queries for each ontology, with paths, `OPTIONAL`, `MINUS`, `EXISTS`, `GRAPH` and counts, give the same rows on both. Half run on four shards with scrambled plans. 200 ontologies passed before unused properties were left out, and the 32 of the test since.
 - **owlrl 7** gave the same 2,211 triples about individuals for 100 further random ontologies, in a script that is not in the repository.
 - **The W3C's 70 tests of entailment:** 40 pass. [The runner](../tests/tests/w3c/main.rs) names what each of the others needs.
+- **LUBM with one university** gives the published counts for the queries within these rules: 4, 0, 6, 34, 719, 224, 1 and 5,916 for queries 1 to 5, 11, 13 and 14. The other six need `Student` or `Chair`, which are intersections.
+
+## Times
+
+LUBM with 150 universities has 20.7 million triples. It ran on three nodes with four shards, which shared four quiet cores with the client. Each query alternated with a form that was expanded by hand, and gave the same rows.
+These are medians in ms, of 41 runs or, for 2, 6, 9 and 14, of three. The script is not in the repository.
+
+| query | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 | 13 | 14 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `infer=true` | 1.0 | 88 | 1.4 | 1.6 | 3.8 | 213 | 1.2 | 11.5 | 89 | 0.9 | 1.2 | 1.2 | 3.8 | 235 |
+| by hand | 0.8 | 92 | 1.3 | 1.4 | 3.3 | 229 | 0.9 | 10.7 | 101 | 0.7 | 1.0 | 0.9 | 3.5 | 315 |
+
+That is at most 1.33 times as long, against an aim of 1.5.
+
+**Beside a stream of writes the aim is missed.** Each query then has a new snapshot, and reads the axioms again. Queries 1, 4 and 5 took 12.3, 12.7 and 15.7 ms, against 1.0, 1.5 and 3.2 by hand. Those reads go to every shard, so they will cost more in a wide cluster.
+Only a large hierarchy of classes is taken over from another snapshot. The same could be done for the axioms about properties, if the leader could say that `rdf:type` is unchanged for two objects, since almost every write has that predicate.
+
+A query without `infer` gained two look-ups among its parameters and one branch. That was not timed.
+
+## Not done
+
+- `GRAPH ?g { ?s ?p ?o }` has paths inside, and so goes graph by graph.
+- Under an expanded property, `text:query` filters the matches, and does not start from the word files.

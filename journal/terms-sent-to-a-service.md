@@ -48,3 +48,22 @@ Putting the other spelling into the first request would save a request, but Virt
 **Measured** at Jena 4.5's in-memory model, with eleven joins on strings that it holds as `xsd:token`, `normalizedString`, `language`, `NCName` or `anyURI`. With 7c73128f nine had rows too many, and now none has.
 
 **What remains.** Nodes of the previous build send their own rows in the old way until they are upgraded.
+
+## Values through `FILTER`, `UNION` and paths
+
+Only a pattern of plain triples was sent values, since many engines put `VALUES` into the pattern. So one `FILTER` made a join of two rows fetch everything.
+
+**The rule** is now for each variable: every solution binds it, and nothing but the matching of triples depends on it. The planner gives the operator only those columns, so no message has changed.
+A variable that an expression reads is not sent, even where every solution binds it. An endpoint that matches by value would show the expression our term, and could so pass the test above.
+
+These are the bytes that Jena 4.5 sent for a join of three rows with 80,000 triples, with the answer to the test for cut answers. All rows were the same as before, at Oxigraph 0.5 too. Virtuoso was not tried.
+
+| inside the `SERVICE` | 7c73128f | now |
+| --- | --- | --- |
+| `FILTER(LANG(?n) = "en")` | 5,989,730 | 1,805 |
+| a path with `+` | 45,435,889 | 7,811 |
+| a `UNION` | 5,476,840 | 1,754 |
+| `OPTIONAL` and `BIND` | 7,294,622 | 1,946 |
+| a path with `?`, which is sent no values | 23,615,291 | the same |
+
+**Cost.** Such a pattern now takes a request for every few hundred rows, where it took one. With very many rows and a small answer, or a join on dates alone, that is slower. A subquery inside the `SERVICE` brings the single request back.
