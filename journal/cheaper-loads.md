@@ -51,6 +51,16 @@ scripts/many-loaders BINARY --nodes 8 --zones 1 --node-memory 3GiB --loaders 399
 
 At full size, with these changes, half the loaders had ended after about seven minutes and nine in ten after eight and a half. None failed, but [the last waited for one replica](wide-merges.md#at-full-size-one-replica-held-up-the-last-loads).
 
+## Beside queries
+
+Six nodes and their client shared four cores, with 3 million triples and the main mix at 840/s, which is 70% of the top rate. One run of 7 s each, while the machine was busy. The command ran on other cores.
+
+| | calm | a backup in N-Quads | a load of 5 million triples |
+| --- | --- | --- | --- |
+| p99, ms | 178 | **554** | 221 |
+
+No query failed. The backup misses the target of twice the calm p99, and its cause was not traced. The load's 7 s ended before its commit, so its merges were not measured.
+
 ## What is left
 
 - **A triple still costs the loader 2.3 µs here, against a floor near 0.5.** No function has over 6% of that. The table of terms has a tenth, IRIs' syntax 6%, and compressing the temporary text 4%.

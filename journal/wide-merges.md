@@ -34,7 +34,7 @@ Beside eight chains a second (gene to trials and gene to disease) from the first
 | e7d4d146 | 67 | 24 of the first 42 | 277 | 284 | over 305 |
 | with 1 to 5 | 51 | 23 of the first 42 | 65 | 114, and once at 86 | 120 |
 
-The target was a third of the time and no refusal, so **both were missed.** The sixth change followed from this run.
+The target was a third of the time and no refusal, so **both were missed.** The sixth change followed from this run, and **has shown no gain**: in its one run, on cores that other work shared, 34 of the first 42 chains failed.
 
 ## At full size one replica held up the last loads
 
