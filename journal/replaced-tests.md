@@ -586,9 +586,19 @@ They now demand a refusal exactly when a model of the rules does, except in four
 
 Four tests demanded that a frozen node restart a query, which [stand-ins](hedged-calls.md) now prevent. The two of streams in `hedging.rs`, and that of a crowded hedge in `turns.rs`, keep their assertions, with queries whose temporary terms pin them to the frozen node.
 `the_entry_node_learns_which_member_is_frozen` still demands that exactly that member is suspected. It looks one timeout after the query, which now ends sooner than that, and allows no restart as well as one.
+`a_query_is_answered_although_its_second_attempt_meets_a_fault_too` struck as soon as a node had a task, and demanded two restarts. Those faults may now cost a stand-in each instead.
+It also strikes three seconds later, when the tasks are pinned, and then demands two restarts as before.
+An independent reader found these as strict as before, but for the later look of the frozen member's test.
 
 ## Tests that refused `infer=true`
 
 Three tests sent it as an example of another store's parameter. Since [it is supported](reasoning.md), they send `inference` or `reasoning`, with the same assertions. `tests/tests/reasoning` demands the 400 where `infer` does not apply.
-`a_query_is_answered_although_its_second_attempt_meets_a_fault_too` struck as soon as a node had a task, and demanded two restarts. Those faults may now cost a stand-in each instead.
-It also strikes three seconds later, when the tasks are pinned, and then demands two restarts as before.
+
+## Tests of designs that were replaced
+
+An independent reader compared these with their earlier forms, without running them.
+
+- The store's `adjacency.rs` became `derived.rs`, with more data and kinds of structure. It is **weaker** in three ways: it demands some structures and not exactly two, checks the last four snapshots and not all, and allows 400 idle reviews and not 200.
+- `check_classes` compared whole sets of the runs, and now probes [the bitmaps](derived-structures.md). At first it probed only ids that still had triples, and so could miss a stale bit. It now also probes deleted ids and emptied classes. Only `derived.rs` demands that any bitmap was checked.
+- The unit test in `neighbours.rs` bounds the total at 90,000 connections for 1,000 nodes, and 200 accepted by a node without a vote. Its exact counts went with [the old design](cold-nodes.md).
+- The minute-long cuts in `lending.rs` must now pass, `feeds.rs` allows 40 ms and not 250, and the log's test of notes follows `WRITES_MAX`.

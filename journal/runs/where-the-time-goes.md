@@ -86,7 +86,7 @@ So a typical query takes 5 times its limit, the p99 4 to 13 times, and the load 
 The other lets a stage take up to 2 MiB through the entry node, to save the heads' trips. The median of "gene to trials" went from 229 to 233 ms, and the p99 from 535 to 552, in 45 s.
 The steps at 1,000/s ran on that build, which was not kept. After the restart, 22 subtrees timed out during the warm-up.
 
-**Answers.** ORACLE The star's 1,538 counts were right after all faults and the restart. Each step audited over 200 written or deleted entities, and found them right.
+**Answers.** The oracle was given 20 of each class of the main mix and one of each template, from all steps. It checked 319, and **none was wrong**; one was too large. The star's 1,538 counts were right after all faults and the restart. Each step audited over 200 written or deleted entities, and found them right.
 
 The machines were held for 42 minutes, and took 578 core-hours.
 

@@ -14,12 +14,13 @@ use rand::rngs::StdRng;
 
 pub const WHOLE: ShardId = ShardId { start: 0, end: BUCKETS as Bucket };
 
-/// The quads of the subject side and of the object side.
+/// The quads of the subject side and of the object side, and those that the object side has lost at some time.
 #[derive(Clone, Default)]
-pub struct Quads(pub [BTreeSet<Quad>; 2]);
+pub struct Quads(pub [BTreeSet<Quad>; 2], BTreeSet<Quad>);
 
 impl Quads {
     pub fn apply(&mut self, changes: &ShardChanges) {
+        let before = self.0[Side::Object as usize].clone();
         for side in &mut self.0 {
             side.retain(|quad| !changes.clears.iter().any(|target| target.contains(quad.graph)));
         }
@@ -29,6 +30,7 @@ impl Quads {
         for (side, quad) in &changes.inserts {
             self.0[*side as usize].insert(*quad);
         }
+        self.1.extend(before.difference(&self.0[Side::Object as usize]));
     }
 
     pub fn sorted(&self, order: Order) -> Vec<[Id; 4]> {
@@ -131,9 +133,11 @@ fn check_ranges(snapshot: &Snapshot, rows: &[[Id; 4]], order: Order, random: &mu
 /// store gave.
 pub fn check_classes(snapshot: &Snapshot, quads: &Quads) -> usize {
     let (rows, mut given) = (quads.sorted(Order::Pos), 0);
-    let all_ids = BTreeSet::from_iter(rows.iter().map(|row| row[2]));
+    let lost = Vec::from_iter(quads.1.iter().map(|quad| Order::Pos.key(*quad)));
+    let all_ids = BTreeSet::from_iter(rows.iter().chain(&lost).map(|row| row[2]));
     // The same classes are asked for at many snapshots, and some of them have lost their members.
     let samples = rows.iter().take(2).chain(rows.iter().step_by(rows.len() / 6 + 1));
+    let samples = samples.chain(lost.iter().step_by(lost.len() / 4 + 1));
     for (&[first, second, member, graph], is_union) in samples.flat_map(|row| [(row, false), (row, true)]) {
         let (prefix, domain) = ([first, second], Domain { tag: member.tag(), buckets: snapshot.shard() });
         let class = Class { order: Order::Pos, prefix, graph: (!is_union).then_some(graph), domain };
