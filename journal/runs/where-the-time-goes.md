@@ -57,7 +57,7 @@ So a typical query takes 5 times its limit, the p99 4 to 13 times, and the load 
    Such a replica computed for 23% of its cores' time and sent for 41%, while the host took 26%. It sent 4,100 packets/s. So it needs fewer calls or more replicas, and not a quicker join.
 3. **An even load would not reach 10,000/s either.** At 2,500/s the mean machine sent 1,730 to 1,990 packets/s, and a machine is full at about 4,500. That is some 280 packets for each query, with the writes' and all acknowledgements. By that arithmetic the top is near 6,000/s.
 4. **A query costs several times what it does among 399 nodes on one machine.** The main job kept 56 cores busy in hexad, where the costs there predict 16. Reads from disk, cold processor caches, TLS and hedged calls are all possible. It needs a profile on these machines.
-5. **The load's tail was waiting for one machine.** It had lost half of its cores, and reached the limit of 384 runs with 399 loads. Every remaining commit waited until it had merged all six orderings. Without that wait the load would have ended after about 690 s. See [the merges](../compaction.md).
+5. **The load's tail was waiting for one machine.** It had lost half of its cores, and reached the limit of 384 runs with 399 loads. Every remaining commit waited until it had merged all six orderings. Without that wait the load would have ended after about 690 s. [The merges](../wide-merges.md) have been changed since, and not run at this size.
    Until then the machines were busy, and the tunnels took up to 28% of them.
 
 ### The targets
@@ -82,9 +82,9 @@ So a typical query takes 5 times its limit, the p99 4 to 13 times, and the load 
 - Four replicas missed a load's files and logged that they could not apply its commit. All had caught up before the main job.
 - **Not run:** four dead machines, and the main mix above 200/s.
 
-**What did not pay.** All nodes were restarted with two changes. One spreads [the leading of a small cell](../cells.md), and we had blamed node 116's load on that: the hot shard only moved, and 2,500/s failed as before.
+**What did not pay.** All nodes were restarted with two changes. One spreads [the leading of a small cell](../cold-nodes.md), and we had blamed node 116's load on that: the hot shard only moved, and 2,500/s failed as before.
 The other lets a stage take up to 2 MiB through the entry node, to save the heads' trips. The median of "gene to trials" went from 229 to 233 ms, and the p99 from 535 to 552, in 45 s.
-The steps at 1,000/s ran on that build, which was not kept. After the restart, 22 subtrees timed out during the warm-up.
+The steps at 1,000/s ran on that build, of which the second change was not kept. After the restart, 22 subtrees timed out during the warm-up.
 
 **Answers.** The oracle was given 20 of each class of the main mix and one of each template, from all steps. It checked 319, and **none was wrong**; one was too large. The star's 1,538 counts were right after all faults and the restart. Each step audited over 200 written or deleted entities, and found them right.
 
@@ -105,7 +105,7 @@ The [reports](results/where-the-time-goes/39-reports.txt) and [the machines' fig
 
 - **The failure at 1,200/s did not come back,** so its cause is still unknown. The limits fail beside idle cores for two reasons: round trips at any rate, and one shard's three replicas at the top. Those were about 80% busy, of which hexad had 45.
 - At 2,500/s the main mix asks for about 650 MB/s of answers, which one client machine probably cannot take. A run at that rate needs several.
-- With tokens, the check of the token confirmed the snapshot before the query began. That cost 9 to 28 ms, and [now overlaps the query](../running-ahead.md): it was 4.6 ms at the full size.
+- With tokens, the check of the token confirmed the snapshot before the query began. That cost 9 to 28 ms, and [now overlaps the query](../fewer-round-trips.md): it was 4.6 ms at the full size.
 - Under load a bare trip to the slowest of twelve peers took 11 to 28 ms at the median, and up to 170.
 
 Two guesses about the network were wrong. On the varied mix at 3,000/s a typical query took 39 to 48 ms.
