@@ -57,3 +57,5 @@ A query without `infer` gained two look-ups among its parameters and one branch.
 
 - `GRAPH ?g { ?s ?p ?o }` has paths inside, and so goes graph by graph.
 - Under an expanded property, `text:query` filters the matches, and does not start from the word files.
+- With `infer=relations`, a graph that holds an ontology but is not among the `axioms` gives the edges of its restrictions without their transitivity, and `explain` says nothing. An independent review found that the manual's own example did so. Restrictions should count only in the axioms' graphs, or `explain` should name such a graph.
+- The same review found that an axiom with a blank class is listed as not honoured, but is still a step of `rdfs:subClassOf`. The manual now says so.

@@ -11,6 +11,7 @@ Give a new run a file of its own, and a line here.
 - [The promises, checked after format 14](check-of-format-14.md), with overload and failover on six nodes and on 99
 - [The promises, checked after history, counts and search](check-of-history-counts-and-search.md)
 - [The promises, checked after format 15 and the purge](check-of-format-15.md), with upgrades from each earlier format
+- [The promises, checked after hedged calls and derived structures](check-of-hedged-calls.md)
 - [The promises, checked after the closed rules](check-of-the-closed-rules.md), with rolling upgrades from 7c73128f
 - [The last checks of format 16](last-checks-of-format-16.md)
 - [The verdict on each promise in format 16](verdicts-of-format-16.md), and those that were not checked
