@@ -43,7 +43,8 @@ The note now begins again after 2,048 records and not 4,096, so as often as befo
   If it crashes before that and stands in the same term again, a late vote is for an end that it once held on disk. Such a log had every entry that can be committed before that term, and Raft removes none of those.
 - **The entry that draws a leader's commit numbers goes with Raft's empty one.** It follows from the log alone, so it need not wait until that is applied. With a change of voters in the log it waits as before.
   At first this gained nothing: Raft sends a follower that it has not heard from only one message, which was made before the entry. A trace of every sync showed that.
-- **A few queries are no backlog.** After an outage, every query waited half as long again, to spread the backlog. On an idle node that was 0.45 s of 1.7. It now applies only to more queries than cores.
+- **Taking a few queries for no backlog was undone.** After an outage, every query waits half as long again, to spread the backlog. On an idle node that was 0.45 s of 1.7. [Applying it only to more queries than cores](variants/few-queries-are-no-backlog.patch)
+  failed `queries_that_waited_out_an_outage_for_a_token_or_a_stream_give_way_to_new_ones`, which has two. **The figures for a killed leader below were measured with that patch.** Without it, the queries that waited take about a third longer.
 - **A snapshot's round waits 0.9 s longer once a voter has come back.** A connection that is given up just before a cut heals is dialled again only a second later, which by reading left a round of 4 s no time for the election.
   `the_backlog_of_an_outage_is_soon_answered_…` failed with one of ten seeds at e7d4d146, and with three of seven later. Now one of those seven fails, at a later line: a query that came after the outage got an error, which is not explained.
 

@@ -319,9 +319,7 @@ impl Node {
             beside(point.as_mut(), constants.as_mut()).await;
             let point = point.take_output().expect("it has completed")?;
             finish_soon(constants).await;
-            // No more queries than cores are no backlog, however long they have waited.
-            let is_backlog = self.queries.under_way.load(Relaxed) as usize > self.env().cpu.cores();
-            let held_up = if is_backlog { request.held_up + asked_at.elapsed() } else { Duration::ZERO };
+            let held_up = request.held_up + asked_at.elapsed();
             let waiting = Wait::Admission.begin();
             let _turn = match request.is_part_of_update() {
                 true => admission.wait_for_turn(held_up, deadline).await,
