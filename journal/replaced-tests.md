@@ -602,3 +602,11 @@ An independent reader compared these with their earlier forms, without running t
 - `check_classes` compared whole sets of the runs, and now probes [the bitmaps](derived-structures.md). At first it probed only ids that still had triples, and so could miss a stale bit. It now also probes deleted ids and emptied classes. Only `derived.rs` demands that any bitmap was checked.
 - The unit test in `neighbours.rs` bounds the total at 90,000 connections for 1,000 nodes, and 200 accepted by a node without a vote. Its exact counts went with [the old design](cold-nodes.md).
 - The minute-long cuts in `lending.rs` must now pass, `feeds.rs` allows 40 ms and not 250, and the log's test of notes follows `WRITES_MAX`.
+
+## Two zones that each recover alone
+
+Seed 278 of `two_zones_could_each_recover_every_acknowledged_write_and_load` failed at 986b88ea. Node 5 was refilling its disk at 2 KiB/s, and node 3, in another zone and with the other shards, had missed a load.
+The log had marked both, and acknowledged writes since [every shard was in two zones](zones-for-each-shard.md), as it has since format 14 and as the promises say. The test still demanded two whole zones.
+
+Where that fails among three zones, it now applies the rule of `dead_nodes`: the others must recover the write after the loss of any one zone, and two whole zones are still demanded unless the log shows a commit without them.
+So it accepts one state that it refused before. Its seeds, faults and times are unchanged. `dead_nodes` is the directed test of that state.

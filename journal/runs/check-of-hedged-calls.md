@@ -1,7 +1,7 @@
 # The promises, checked after hedged calls and derived structures
 
 Somebody who wrote none of the path of queries or writes checked quick builds of 175d85a1 and 805b3297. The machine's load average was 40 to 600 on 32 cores, so no time was judged.
-No run lost an acknowledged write or gave a wrong answer. **The commits after 805b3297 were not checked,** among them four to the commit log and one to the planner.
+No run lost an acknowledged write or gave a wrong answer. The commits after 805b3297 had [runs of their own](#the-last-commits).
 
 ## The recorded runs
 
@@ -36,3 +36,13 @@ No way to a loss or a wrong answer was found in the fewer syncs, the commits tha
 - `the_entry_node_learns_which_member_is_frozen` is a little looser, as [its entry](../replaced-tests.md) says: it looks one timeout later.
 - The two tests of streams, that of a crowded hedge, and that of a second attempt's fault keep their assertions. Nobody has planted a bug to show that the streams' new query, which has a `DISTINCT`, still lets two attempts overlap.
 - The store's `check_classes` had become weaker without an entry: it probed only ids that still had a triple, and `histories.rs` ignored how many bitmaps it was given. 986b88ea makes it probe deleted members.
+
+## The last commits
+
+Another reader who wrote none of the code ran the recorded check on a quick build of 986b88ea, with tokens, TLS and purges. The harness harmed the leader more often, and had the stricter rule on reverts.
+Only the undoing of [the rule for a few waiting queries](../syncs-in-sequence.md#an-election) came after that build.
+
+| seed | run | commits | reads | faults; of the leader | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 86101 | mixed faults on nine nodes, two splits, growth and a retirement | 5,391 | 18,405 | 47; 29 | Held. |
+| 86102 | a rolling upgrade from 7c73128f, with one zone taken back and on again | 5,144 | 18,505 | 32; 17 | Held. The harness kept the old command line, so its loads, dumps and backups after the upgrade were refused. |

@@ -150,7 +150,7 @@ async fn read_all(cluster: &Cluster, id: NodeId) -> Result<BTreeSet<String>, Str
     Ok(rows)
 }
 
-fn cut_power_and_check(cluster: &Cluster, acknowledged: Commit) -> Result<(), String> {
+pub fn cut_power_and_check(cluster: &Cluster, acknowledged: Commit) -> Result<(), String> {
     let (world, ids) = (&cluster.world, cluster.ids());
     ids.iter().for_each(|&id| world.crash(id));
     world.heal();
