@@ -608,5 +608,8 @@ An independent reader compared these with their earlier forms, without running t
 Seed 278 of `two_zones_could_each_recover_every_acknowledged_write_and_load` failed at 986b88ea. Node 5 was refilling its disk at 2 KiB/s, and node 3, in another zone and with the other shards, had missed a load.
 The log had marked both, and acknowledged writes since [every shard was in two zones](zones-for-each-shard.md), as it has since format 14 and as the promises say. The test still demanded two whole zones.
 
-Where that fails among three zones, it now applies the rule of `dead_nodes`: the others must recover the write after the loss of any one zone, and two whole zones are still demanded unless the log shows a commit without them.
-So it accepts one state that it refused before. Its seeds, faults and times are unchanged. `dead_nodes` is the directed test of that state.
+Where that fails among three zones, it now demands what the promise says: for each shard, two zones whose own replica reaches the commit, and whose own log has noted it in the right term.
+It also applies the rule of `dead_nodes`: the others must recover the write after the loss of any one zone, and the log must show a commit without two whole zones. Its seeds, faults and times are unchanged.
+
+The first replacement had only the rule of `dead_nodes`. An independent reader agreed that the run had kept the promise, but found that rule weaker than the promise: one zone's log could serve another's replicas,
+and a deposed leader's entries could count. The rule for each shard is that reader's proposal, and nobody has reviewed its code. The reader could not exclude that node 5's copy had stalled, since the log shows no progress of copies.

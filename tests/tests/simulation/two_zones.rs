@@ -25,6 +25,28 @@ const STORM_MAX: Duration = Duration::from_secs(20);
 /// Fails unless `needed` zones, or one fewer if a fault has damaged one, could each recover the commit `acknowledged`.
 /// Gives the nodes of all that could. Every node must be stopped.
 pub fn check(cluster: &Cluster, acknowledged: Commit, needed: usize) -> Result<Vec<NodeId>, String> {
+    check_counting(cluster, acknowledged, needed, Counting::WholeZones)
+}
+
+#[derive(PartialEq)]
+enum Counting {
+    WholeZones,
+    /// A zone whose own log has the commit also counts for the shards that it could recover.
+    EachShard,
+}
+
+/// The buckets of the shards that a recovery's `reason` names as out of reach.
+fn lacked_buckets(reason: &str) -> BTreeSet<u16> {
+    let buckets = |rest: &str| rest[..4].parse::<u16>().unwrap()..rest[5..9].parse().unwrap();
+    reason.split("no surviving replica of shard ").skip(1).flat_map(buckets).collect()
+}
+
+fn check_counting(
+    cluster: &Cluster,
+    acknowledged: Commit,
+    needed: usize,
+    counting: Counting,
+) -> Result<Vec<NodeId>, String> {
     let mut logs = BTreeMap::new();
     for id in cluster.ids() {
         let report = hexad_log::recovery::inspect(&cluster.world.start(id).disk);
@@ -49,6 +71,14 @@ pub fn check(cluster: &Cluster, acknowledged: Commit, needed: usize) -> Result<V
         })
     };
 
+    let has_noted = |voter: &NodeId| {
+        logs.get(voter).zip(newest).is_some_and(|(own, newest)| {
+            own.committed >= acknowledged
+                && own.terms.term_at(acknowledged) == newest.terms.term_at(acknowledged)
+        })
+    };
+
+    let mut partial = Vec::new();
     let (mut able, mut reasons, mut has_lost_one) = (Vec::new(), String::new(), false);
     for zone in BTreeSet::from_iter(cluster.ids().into_iter().map(|id| cluster.zone_of(id))) {
         let reports = disaster::reports(&cluster.world, &zone).map_err(unreadable)?;
@@ -61,10 +91,16 @@ pub fn check(cluster: &Cluster, acknowledged: Commit, needed: usize) -> Result<V
             }
             Err(refusal) => refusal.to_string(),
         };
+        let lacked = lacked_buckets(&reason);
+        if counting == Counting::EachShard && !lacked.is_empty() && zone.iter().any(has_noted) {
+            partial.push(lacked);
+        }
         has_lost_one |= is_destroyed(&zone, &reason);
         reasons += &format!("\n  {zone:?}: {reason}");
     }
-    if able.len() + usize::from(has_lost_one) < needed {
+    let holders = |bucket| partial.iter().filter(|lacked| !lacked.contains(bucket)).count();
+    let partial_holders = partial.iter().flatten().map(holders).min().unwrap_or(0);
+    if able.len() + partial_holders.max(usize::from(has_lost_one)) < needed {
         return Err(format!(
             "commit {acknowledged} was acknowledged, but only {able:?} can recover it{reasons}"
         ));
@@ -116,7 +152,10 @@ async fn refill_and_lose_power(cluster: &Cluster) -> Result<(), String> {
         let zones = BTreeSet::from_iter(cluster.ids().into_iter().map(|id| cluster.zone_of(id)));
         match check(cluster, acknowledged, if cluster.has_one_zone() { 1 } else { 2 }) {
             // A slow refill and a fault elsewhere can leave one zone whole. This passes only if the log says so.
-            Err(_) if zones.len() == 3 => dead_nodes::cut_power_and_check(cluster, acknowledged)?,
+            Err(_) if zones.len() == 3 => {
+                check_counting(cluster, acknowledged, 2, Counting::EachShard)?;
+                dead_nodes::cut_power_and_check(cluster, acknowledged)?;
+            }
             outcome => _ = outcome?,
         }
     }
