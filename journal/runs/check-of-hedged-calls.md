@@ -47,3 +47,6 @@ Only the undoing of [the rule for a few waiting queries](../syncs-in-sequence.md
 | 86101 | mixed faults on nine nodes, two splits, growth and a retirement | 5,391 | 18,405 | 47; 29 | Held. |
 | 86102 | a rolling upgrade from 7c73128f, with one zone taken back and on again | 5,144 | 18,505 | 32; 17 | Held. The harness kept the old command line, so its loads, dumps and backups after the upgrade were refused. |
 | 86103 | another roll, with growth in its middle | 3,352 | 10,735 | 10 | **Failed,** since `cluster upgrade` was refused. The harness had added two nodes with the old binary to zones that had rolled, so that refusal is the documented one. All answers and commits were right. |
+| 86103 | the same, with a harness that demands that refusal and then restarts those nodes | 4,913 | 17,405 | 30; 17 | Held. |
+
+These runs have no syncs, full disks, recoveries, `infer` or carriers, and nobody has reviewed the changes to the harness. Its self-test was stopped after 14 of 18 planted faults. It missed one, a lost triple, in its sample of reads, and caught it in the whole record.
