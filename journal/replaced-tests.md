@@ -599,7 +599,8 @@ Three tests sent it as an example of another store's parameter. Since [it is sup
 An independent reader compared these with their earlier forms, without running them.
 
 - The store's `adjacency.rs` became `derived.rs`, with more data and kinds of structure. It is **weaker** in three ways: it demands some structures and not exactly two, checks the last four snapshots and not all, and allows 400 idle reviews and not 200.
-- `check_classes` compared whole sets of the runs, and now probes [the bitmaps](derived-structures.md). At first it probed only ids that still had triples, and so could miss a stale bit. It now also probes deleted ids and emptied classes. Only `derived.rs` demands that any bitmap was checked.
+  All three are mended: the same history now runs without scrambling too, and then demands exactly the ten lists that can be made, and 200 reviews. Both runs check every snapshot.
+- `check_classes` compared whole sets of the runs, and now probes [the bitmaps](derived-structures.md). At first it probed only ids that still had triples, and so could miss a stale bit. It now also probes deleted ids and emptied classes. At first only `derived.rs` demanded that any bitmap was checked. The random histories now demand 200 for each seed on average, and have about 390.
 - The unit test in `neighbours.rs` bounds the total at 90,000 connections for 1,000 nodes, and 200 accepted by a node without a vote. Its exact counts went with [the old design](cold-nodes.md).
 - The minute-long cuts in `lending.rs` must now pass, `feeds.rs` allows 40 ms and not 250, and the log's test of notes follows `WRITES_MAX`.
 

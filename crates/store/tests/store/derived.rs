@@ -94,55 +94,72 @@ fn check_joins(snapshot: &Snapshot, quads: &Quads, random: &mut StdRng) -> usize
     summed_quads
 }
 
+/// Writes eight commits. After each it gives `check` every snapshot so far, and one whose overlay clears a graph.
+fn check_history(store: &ShardStore, mut check: impl FnMut(&Snapshot, &Quads, &mut StdRng)) {
+    let (random, mut quads, mut states) = (&mut StdRng::seed_from_u64(1), Quads::default(), Vec::new());
+    for commit in 1..=8 {
+        let (is_young, count) =
+            (commit > 3, [16_000, 16_000, 16_000, 6_000, 300, 300, 300, 300][commit as usize - 1]);
+        let present = quads.0[0].iter().filter(|_| random.random_bool(count as f64 / 100_000.0));
+        let changes = ShardChanges {
+            clears: Vec::from_iter((commit == 7).then_some(GraphTarget::One(GRAPH))),
+            deletes: present.flat_map(|quad| Side::BOTH.map(|side| (side, *quad))).collect(),
+            inserts: draw(random, count, commit > 4),
+            ..Default::default()
+        };
+        store.apply(commit, &changes).unwrap();
+        quads.apply(&changes);
+        states.push((commit, quads.clone()));
+        if commit != 6 && commit != 8 {
+            store.flush().unwrap();
+        }
+        // So the oldest run has tombstones and old versions, and some snapshots see only a part of it.
+        while !is_young && store.compact_step().unwrap() {}
+        for (at, quads) in states.iter().rev().chain(states.last()) {
+            check(&store.snapshot(*at).unwrap(), quads, random);
+            assert!(store.review_derived().unwrap() > 0 || commit >= 7);
+        }
+        let clear = ShardChanges { clears: vec![GraphTarget::One(GRAPH)], ..Default::default() };
+        let (overlaid, mut cleared) = (store.snapshot(commit).unwrap().with_overlay(&clear), quads.clone());
+        cleared.apply(&clear);
+        check(&overlaid, &cleared, random);
+    }
+}
+
+fn check_that_all_go(env: &Env, cache: &Cache, store: &ShardStore, idle_reviews: usize) {
+    let used_bytes = env.memory.used(Pool::Cache);
+    assert!(cache.derived_bytes() > 0);
+    (0..idle_reviews).for_each(|_| _ = store.review_derived().unwrap());
+    assert!(!store.has_recipes() && cache.derived_bytes() == 0 && env.memory.used(Pool::Cache) < used_bytes);
+}
+
 #[test]
-fn structures_are_made_for_what_is_sought_give_every_snapshot_exactly_and_go_when_idle() {
+fn lists_are_made_for_what_is_sought_give_every_snapshot_exactly_and_go_when_idle() {
     sim::run(0, async |world| {
-        let (env, random) = (world.start(1), &mut StdRng::seed_from_u64(1));
+        let env = world.start(1);
+        let cache = Cache::new(&env.memory);
+        let store = ShardStore::open(&env, "shard", SHARD, &cache).unwrap();
+        check_history(&store, |snapshot, quads, random| _ = check_joins(snapshot, quads, random));
+        // In both orderings, for all but the predicate that is in two graphs.
+        assert_eq!(store.review_derived().unwrap(), 2 * (PREDICATES.len() - 1));
+        check_that_all_go(&env, &cache, &store, 200);
+    });
+}
+
+#[test]
+fn structures_that_come_and_go_give_every_snapshot_exactly() {
+    sim::run(0, async |world| {
+        let env = world.start(1);
         let cache = Cache::new(&env.memory).scrambling(true);
         let store = ShardStore::open(&env, "shard", SHARD, &cache).unwrap();
-        let (mut quads, mut states, mut bitmaps) = (Quads::default(), Vec::new(), 0);
-        let mut summed_quads = 0;
-        for commit in 1..=8 {
-            let (is_young, count) =
-                (commit > 3, [16_000, 16_000, 16_000, 6_000, 300, 300, 300, 300][commit as usize - 1]);
-            let present = quads.0[0].iter().filter(|_| random.random_bool(count as f64 / 100_000.0));
-            let changes = ShardChanges {
-                clears: Vec::from_iter((commit == 7).then_some(GraphTarget::One(GRAPH))),
-                deletes: present.flat_map(|quad| Side::BOTH.map(|side| (side, *quad))).collect(),
-                inserts: draw(random, count, commit > 4),
-                ..Default::default()
-            };
-            store.apply(commit, &changes).unwrap();
-            quads.apply(&changes);
-            states.push((commit, quads.clone()));
-            if commit != 6 && commit != 8 {
-                store.flush().unwrap();
-            }
-            // So the oldest run has tombstones and old versions, and some snapshots see only a part of it.
-            while !is_young && store.compact_step().unwrap() {}
-            for (at, quads) in states.iter().rev().take(4).chain(states.last()) {
-                let snapshot = store.snapshot(*at).unwrap();
-                summed_quads += check_joins(&snapshot, quads, random);
-                bitmaps += check_classes(&snapshot, quads);
-                assert!(store.review_derived().unwrap() > 0 || commit >= 7);
-            }
-            let clear = ShardChanges { clears: vec![GraphTarget::One(GRAPH)], ..Default::default() };
-            let (overlaid, mut cleared) =
-                (store.snapshot(commit).unwrap().with_overlay(&clear), quads.clone());
-            cleared.apply(&clear);
-            check_joins(&overlaid, &cleared, random);
-            check_classes(&overlaid, &cleared);
-        }
-        assert!(
-            bitmaps > 100 && summed_quads > 10_000 && cache.derived_bytes() > 0,
-            "{bitmaps} {summed_quads}"
-        );
-
-        let used_bytes = env.memory.used(Pool::Cache);
-        (0..400).for_each(|_| _ = store.review_derived().unwrap());
-        assert!(
-            !store.has_recipes() && cache.derived_bytes() == 0 && env.memory.used(Pool::Cache) < used_bytes
-        );
+        let (mut bitmaps, mut summed_quads) = (0, 0);
+        check_history(&store, |snapshot, quads, random| {
+            summed_quads += check_joins(snapshot, quads, random);
+            bitmaps += check_classes(snapshot, quads);
+        });
+        assert!(bitmaps > 100 && summed_quads > 10_000, "{bitmaps} {summed_quads}");
+        // Scrambled readers claim to have saved far more, which takes longer to forget.
+        check_that_all_go(&env, &cache, &store, 400);
     });
 }
 

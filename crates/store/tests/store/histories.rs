@@ -43,6 +43,7 @@ struct History {
     adopts_in_memory: bool,
     /// Set if it keeps past snapshots.
     layout: Option<Layout>,
+    checked_bitmaps: usize,
 }
 
 fn open(world: &World, memory_bytes: usize) -> (Env, hexad_model::Result<ShardStore>) {
@@ -75,6 +76,7 @@ impl History {
             replaces_graphs: false,
             adopts_in_memory: false,
             layout: None,
+            checked_bitmaps: 0,
         }
     }
 
@@ -270,7 +272,7 @@ impl History {
         check_order(snapshot, quads, order, &mut self.random);
         check_each_graph(snapshot, quads, order);
         check_graphs(snapshot, quads);
-        check_classes(snapshot, quads);
+        self.checked_bitmaps += check_classes(snapshot, quads);
         // With draws of its own, so that a seed's history does not depend on it.
         let random = &mut StdRng::seed_from_u64(self.random.clone().random());
         check_counts(snapshot, quads, random);
@@ -479,13 +481,16 @@ impl History {
 #[test]
 fn every_snapshot_of_every_history_is_exact() {
     let seeds = std::env::var("HEXAD_STORE_SEEDS").map_or(60, |seeds| seeds.parse().unwrap());
+    let mut bitmaps = 0;
     for seed in 0..seeds {
         println!("seed {seed}");
-        sim::run(seed, async |world| {
+        bitmaps += sim::run(seed, async |world| {
             let mut history = History::new(world, seed);
             (0..STEPS).for_each(|_| history.step());
+            history.checked_bitmaps as u64
         });
     }
+    assert!(bitmaps > 200 * seeds, "only {bitmaps} bitmaps of classes were checked");
 }
 
 struct FilesInMemory(Vec<Vec<u8>>);
