@@ -15,5 +15,6 @@ mod records;
 mod relays;
 mod restarts;
 mod snapshots;
+mod unnoted;
 mod unreadable;
 mod voters;
