@@ -128,6 +128,7 @@ The bugs of 3cbfda1, and those that their fixes brought. Those of 1e4bca27 have 
 - [P62: with one vote in each of two zones, a dead voter keeps its vote](bugs/p62-one-vote-in-each-of-two-zones.md)
 
 **Fixed**
+- [The log could go on without an entry that a replica had applied](bugs/fed-before-it-was-noted.md)
 - [A load that begins during a cold start does not wait](bugs/load-at-a-cold-start.md)
 - [A1: Restarted voters lower their floor, and go on without a write that they had been told of](bugs/a1-voters-lower-their-floor.md)
 - [A2: Six voters start without the one that holds the last copy of a write](bugs/a2-start-without-the-last-copy.md)

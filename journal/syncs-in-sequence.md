@@ -2,6 +2,8 @@
 
 **Problem.** Each sync of the commit log was added for a fault that had lost data, and nobody had counted them. With syncs of 30 ms a write took 320 ms, a short query beside it 32, and the loss of the leader stopped reads for a second.
 
+**The one note for entries and their commit was [wrong, and is undone](bugs/fed-before-it-was-noted.md).** So a write takes two syncs more than the tables below say, and so does an election.
+
 ## The count
 
 | in sequence | 7c73128f | now | the floor |

@@ -4,7 +4,7 @@
 //! log/voter/base                 the Raft snapshot: the state at the commit just before the first entry
 //! log/voter/ballot               Raft's hard state: term and vote
 //! log/voter/committed            the commit index again, noted when the log falls idle
-//! log/voter/synced               the last entry that was synced and the commit index, noted and synced before the next sync
+//! log/voter/synced               the last entry that was synced and the commit index, noted and synced after every sync
 //! log/voter/<name>.<n>.damaged   a file that is set aside until the voter has caught up
 //! log/voter/<first>.segment      entries, each in a checksummed frame
 //! log/voter/<last>.keys          a generation of idempotency keys

@@ -1,7 +1,7 @@
 //! A note of how far the segments have been synced, and of how far their entries are committed.
 //!
 //! Nothing in a segment tells a damaged last frame from a write that a crash cut short. The difference matters,
-//! because only an entry that was synced can have been acknowledged. So after each sync, and before any client can learn of
+//! because only an entry that was synced can have been acknowledged. So after each sync, and before anybody is told of
 //! it, the writer appends the position of the last entry to a file of its own, and syncs that too. It writes each record
 //! twice, since the last one is the only witness of the last frame, and may be damaged with it.
 //!
@@ -23,10 +23,10 @@ const RECORD_BYTES: usize = 56;
 const COPIES: usize = 2;
 const WRITE_BYTES: usize = COPIES * RECORD_BYTES;
 /// The file is begun again after this many writes, so that it stays small and old damage goes.
-pub(super) const WRITES_MAX: usize = 2048;
+const WRITES_MAX: usize = 4096;
 const BYTES_MAX: u64 = (WRITES_MAX * WRITE_BYTES) as u64;
 /// On a full disk it cannot be begun again, and goes on into the rest of this.
-const ALLOCATED_BYTES: u64 = 4 * BYTES_MAX;
+const ALLOCATED_BYTES: u64 = 2 * BYTES_MAX;
 /// A note is not given up for an error that passes at once.
 const READ_TRIES: usize = 3;
 
@@ -218,12 +218,6 @@ impl SyncedNote {
         let (last, committed) = (last.max(self.current.last), committed.max(self.current.committed));
         let raised = Synced { last, committed, ..self.current };
         if raised == self.current { self.settle() } else { self.write(raised) }
-    }
-
-    /// Whether new entries can be noted later, in a log that is committed up to `committed`. One that has met damage notes them at once.
-    pub fn may_wait(&self, committed: Commit) -> bool {
-        let Synced { last, committed: noted, doubted, .. } = self.current;
-        committed <= noted && doubted <= last.index && !self.is_ahead_of_log
     }
 
     /// Notes that the log ends at `end`. That must come before entries are removed, or they would count as lost.

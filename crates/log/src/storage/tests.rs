@@ -105,7 +105,7 @@ fn assert_no_doubt_after(prepare: impl Fn(&Store), removal: impl Fn() -> Job) {
 fn overruled_entries_are_no_doubt_although_the_note_begins_again_as_they_are_removed() {
     let fill_note = |store: &Store| {
         let writes = store.disk.read(NOTE).unwrap().unwrap().len() / WRITE_BYTES;
-        (writes..synced::WRITES_MAX).for_each(|_| store.note.lock().vote(0, 0).unwrap());
+        (writes..4096).for_each(|_| store.note.lock().vote(0, 0).unwrap());
     };
     assert_no_doubt_after(fill_note, || job(3, 6, 5));
 }
@@ -365,15 +365,6 @@ fn no_other_witness_vouches_for_overruled_entries_that_have_come_back() {
 /// Jobs that queue up behind a slow write are merged, so one can hold a Raft snapshot and the entries after it.
 #[test]
 fn a_power_cut_that_leaves_the_note_intact_is_no_doubt() {
-    cut_power_at_every_write(false);
-}
-
-#[test]
-fn nor_is_it_if_entries_are_noted_with_their_commit() {
-    cut_power_at_every_write(true);
-}
-
-fn cut_power_at_every_write(defers_notes: bool) {
     for (seed, segment_bytes) in (0..24).flat_map(|seed| [(seed, 1), (seed, u64::MAX)]) {
         let is_cut_after = |&writes: &u64| {
             sim::run(seed, async |world| {
@@ -387,16 +378,13 @@ fn cut_power_at_every_write(defers_notes: bool) {
                 let disk = world.start(1).disk;
                 let store = found(&disk);
                 let mut writer = Writer::new(store.clone(), segment_bytes);
-                writer.defers_notes = defers_notes;
                 world.disk(1).stop_process_after(writes);
-                let mut noted = 0;
                 let is_cut = jobs.iter().any(|job| {
                     job.snapshot.iter().for_each(|snapshot| store.reset(snapshot.position));
-                    writer.run(job).map(|()| noted = noted.max(job.committed)).is_err()
+                    writer.run(job).is_err()
                 });
                 world.crash(1);
                 let disk = world.start(1).disk;
-                assert!(synced::Note::read(&disk).unwrap().synced().committed >= noted);
                 if synced::Note::read(&disk).unwrap().is_intact() {
                     assert_eq!(inspect(&disk).unwrap().doubted, 0, "seed {seed}, after {writes} writes");
                 }
@@ -405,23 +393,6 @@ fn cut_power_at_every_write(defers_notes: bool) {
         };
         assert!((0..).take_while(is_cut_after).count() > 0);
     }
-}
-
-#[test]
-fn one_record_notes_entries_and_their_commit_and_then_damage_to_them_shows() {
-    sim::run(0, async |world| {
-        let disk = world.start(1).disk;
-        let mut writer = Writer::new(found(&disk), u64::MAX);
-        writer.defers_notes = true;
-        writer.run(&job(2, 2, 2)).unwrap();
-        let before = disk.read(NOTE).unwrap().unwrap().len();
-        writer.run(&job(2, 3, 2)).unwrap();
-        writer.run(&Job { committed: 3, ..Job::default() }).unwrap();
-        assert_eq!(disk.read(NOTE).unwrap().unwrap().len(), before + WRITE_BYTES);
-        world.crash(1);
-        edit_segment(&world, |bytes| zero_end(bytes, 2));
-        assert!(claims_lost_entries(&world));
-    });
 }
 
 /// Whether a start finds that entries which the voter may have acknowledged are gone.

@@ -2,9 +2,6 @@
 //!
 //! Reads need a leader, and an election needs to write. So the last segment has its room in advance, as does the
 //! [note](super::synced), where no other program can take it. The leader proposes no write that this [`Room`] does not hold.
-//!
-//! A running voter's entries are noted by the job after theirs, which mostly notes their commit in the same record. The files
-//! pass through no state that they otherwise would not: the note still comes before any further change to the segments.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -52,8 +49,6 @@ pub(crate) struct Job {
     pub gives_room_back: bool,
     /// Whether the log holds every commit that damage may have taken from it, so that nothing beyond it is in doubt.
     pub has_caught_up: bool,
-    /// Any job notes the entries of the one before. This makes one for the purpose.
-    pub notes_entries: bool,
 }
 
 impl Job {
@@ -68,13 +63,6 @@ impl Job {
             && !self.gives_room_back
             && !self.has_caught_up
             && !self.removes_replaced
-            && !self.notes_entries
-    }
-
-    /// The last commit that the log holds before the job is done, if it ends at `last`.
-    fn committed_before(&self, last: Commit) -> Commit {
-        let kept = self.entries.first().map_or(last, |first| last.min(first.index - 1));
-        if self.snapshot.is_some() { 0 } else { self.committed.min(kept) }
     }
 
     /// Makes this the job that has the effect of both.
@@ -97,7 +85,6 @@ impl Job {
         self.room_bytes = self.room_bytes.max(later.room_bytes);
         self.gives_room_back |= later.gives_room_back;
         self.has_caught_up |= later.has_caught_up;
-        self.notes_entries |= later.notes_entries;
     }
 }
 
@@ -120,10 +107,6 @@ pub(crate) struct Writer {
     pub zone_base: Commit,
     /// Whether the last entries were written into the reserve, since the disk had no other room.
     pub is_using_reserve: bool,
-    /// Whether a job that has no new commit to note leaves the note of its entries to the next.
-    pub defers_notes: bool,
-    /// The last of the entries that were left so.
-    unnoted: Option<Position>,
 }
 
 impl Writer {
@@ -139,8 +122,6 @@ impl Writer {
             free_bytes_min: 0,
             zone_base: 0,
             is_using_reserve: false,
-            defers_notes: false,
-            unnoted: None,
         }
     }
 
@@ -190,10 +171,6 @@ impl Writer {
             self.is_torn = false;
         }
         store.note.lock().settle()?;
-        if let Some(last) = self.unnoted {
-            store.note.lock().raise(last, job.committed_before(last.index))?;
-            self.unnoted = None;
-        }
         if let Some(hard_state) = &job.hard_state {
             self.write_hard_state(hard_state)?;
         }
@@ -216,11 +193,7 @@ impl Writer {
             self.append(job)?;
         }
         let last = job.entries.last().map(|entry| Position { term: entry.term, index: entry.index });
-        let may_defer = self.defers_notes && !job.has_caught_up && job.snapshot.is_none();
-        self.unnoted = last.filter(|_| may_defer && store.note.lock().may_wait(job.committed));
-        if self.unnoted.is_none() {
-            store.note.lock().raise(last.unwrap_or_default(), job.committed)?;
-        }
+        store.note.lock().raise(last.unwrap_or_default(), job.committed)?;
         if job.gives_room_back {
             // A failure shows in `room`, and must not hold the entries up.
             let _ = self.give_room_back();

@@ -1,6 +1,6 @@
 //! Group commit: how long the leader gathers records between two rounds.
 //!
-//! A round costs each voter three syncs, and every replica hears of it, whatever is in it. With a hundred small writes
+//! A round costs each voter five syncs, and every replica hears of it, whatever is in it. With a hundred small writes
 //! a second, that is more than the writes themselves cost. So there are three reasons to wait:
 //!
 //! - A round [waits for the last](time_for_round) to be noted. Sent sooner, its entries would only queue at the same disks,
@@ -72,7 +72,7 @@ pub(super) fn round_gap(placement: &Placement, read_delay: Duration) -> Duration
 /// The longest that a round waits for the last, where a note and its copy take `note_time`. It leaves one sync's time for the
 /// network, so that rounds overlap between voters that are far apart.
 pub(super) fn time_for_round(note_time: Duration) -> Duration {
-    (2 * note_time).min(ROUND_TIME_MAX)
+    (3 * note_time).min(ROUND_TIME_MAX)
 }
 
 /// Says when the next round is due.

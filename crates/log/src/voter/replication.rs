@@ -5,8 +5,8 @@
 //! promises, a vote or an acknowledgement, is held back until the job that it depends on is durable.
 //!
 //! A rise of the commit index takes a job too. So a follower's answer to the message that told it of a commit says that
-//! it has noted that commit, which the leader [waits for](super::acknowledgement). That job also notes the entries as synced, so
-//! a round takes three syncs: of the segment, of the note and of its copy (journal/syncs-in-sequence.md).
+//! it has noted that commit, which the leader [waits for](super::acknowledgement). Entries cannot wait for that job's note:
+//! replicas apply them before it, and damage to them must show from then on (journal/bugs/fed-before-it-was-noted.md).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,8 +30,6 @@ use crate::storage::{HardState, Job, READ_BYTES, RaftSnapshot, Room, Store, Writ
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// The most messages that wait for one job. Raft sends again whatever is lost.
 const HELD_MESSAGES_MAX: usize = 4096;
-/// Entries that no commit has followed for this long are noted by themselves, so that an election need not do it.
-const UNNOTED_TICKS_MAX: usize = 3;
 
 /// The jobs that are not durable yet.
 pub(super) struct Syncs {
@@ -45,8 +43,6 @@ pub(super) struct Syncs {
     /// As of the last job.
     room: Room,
     busy_ticks: usize,
-    /// For how long the last job has been done, if it had entries.
-    unnoted_ticks: Option<usize>,
     /// When the running job began, and how long the last one took that noted a commit and wrote no entries.
     began: Instant,
     note_time: Duration,
@@ -73,7 +69,7 @@ impl Syncs {
     pub fn start(shared: &Arc<Shared>, store: Arc<Store>, inputs: mpsc::Sender<Input>) -> Self {
         let (jobs, queue) = mpsc::channel(1);
         let mut writer = Writer::new(store, shared.config.segment_bytes);
-        (writer.free_bytes_min, writer.defers_notes) = (shared.config.free_bytes_min, true);
+        writer.free_bytes_min = shared.config.free_bytes_min;
         let writer = shared.env.tasks.spawn_essential(write_jobs(shared.clone(), writer, queue, inputs));
         let (next, next_job, room) = Default::default();
         Self {
@@ -85,7 +81,6 @@ impl Syncs {
             noted_commit: 0,
             room,
             busy_ticks: 0,
-            unnoted_ticks: None,
             began: Instant::now(),
             note_time: Duration::ZERO,
             ballot: (0, 0),
@@ -122,10 +117,6 @@ impl Syncs {
 
     pub fn tick(&mut self) {
         self.busy_ticks += usize::from(self.running.is_some());
-        self.unnoted_ticks.iter_mut().for_each(|ticks| *ticks += 1);
-        if self.unnoted_ticks.take_if(|ticks| *ticks >= UNNOTED_TICKS_MAX).is_some() {
-            self.push(Job { notes_entries: true, ..Job::default() });
-        }
     }
 
     pub fn note_time(&self) -> Duration {
@@ -222,7 +213,7 @@ impl Voter {
             } else if self.syncs.running.is_none() && !self.syncs.next_job.is_empty(self.syncs.noted_commit) {
                 let job = std::mem::take(&mut self.syncs.next_job);
                 self.syncs.running = Some(std::mem::take(&mut self.syncs.next));
-                (self.syncs.began, self.syncs.unnoted_ticks) = (Instant::now(), None);
+                self.syncs.began = Instant::now();
                 self.syncs
                     .jobs
                     .try_send(job)
@@ -337,7 +328,6 @@ impl Voter {
         if self.syncs.failure.is_none() {
             let batch = self.syncs.running.take().expect("a job was running");
             self.syncs.busy_ticks = 0;
-            self.syncs.unnoted_ticks = batch.has_entries.then_some(0);
             if !batch.has_entries && batch.committed > self.syncs.noted_commit {
                 self.syncs.note_time = self.syncs.began.elapsed();
             }
