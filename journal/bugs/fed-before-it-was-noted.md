@@ -22,6 +22,9 @@ An absent leader alone is no such case. A restarted voter needs every voter or a
 
 **Cost.** Two syncs for each round: a lone write waits for five, and an election for seven.
 
+With the fix, `a_leader_stays_when_every_disk_is_as_slow_as_its_own` failed, as it then did with 3 of 20 seeds. Ten seconds among slow disks have few syncs, so a follower could pass for prompt by luck.
+One that the leader has seen slow now needs thirty.
+
 **The other syncs that went with d102b966** were read again for the same mistake, which is to act on something that no disk yet vouches for.
 
 - A candidate asks for votes before its ballot is durable. It counts none until then. After a crash its survey gives it the voters' term, in which it does not vote again.

@@ -30,6 +30,8 @@ const STUCK_TICKS: usize = 200;
 const FAILED_TICKS: usize = 12;
 /// The successor's syncs must all have been prompt for this long.
 const PROVEN_TICKS: usize = 200;
+/// It takes this many times as long if this leader has seen it slow. Among slow disks that time has few syncs, and one may be lucky.
+const RELAPSE_FACTOR: u32 = 3;
 
 /// Dropping it says that the outcome is unknown.
 type Reply = oneshot::Sender<Result<AppendReply>>;
@@ -73,6 +75,7 @@ pub(super) struct Leader {
     pub room: RoomLedger,
     /// By Raft id: how each follower's disk is, since when, and when it last said so.
     disks: BTreeMap<u64, (DiskHealth, Instant, Instant)>,
+    were_slow: BTreeSet<u64>,
     /// The Raft ids of the followers whose last word was that their disk is failing.
     failing: BTreeSet<u64>,
     /// For how long its own disk has been failing.
@@ -92,6 +95,7 @@ impl Leader {
         let now = Instant::now();
         let since = self.disks.get(&follower).filter(|old| old.0 == health).map_or(now, |old| old.1);
         self.disks.insert(follower, (health, since, now));
+        self.were_slow.extend((health == DiskHealth::Slow).then_some(follower));
         match health {
             DiskHealth::Failing => self.failing.insert(follower),
             DiskHealth::Prompt | DiskHealth::Slow => self.failing.remove(&follower),
@@ -110,7 +114,9 @@ impl Leader {
 
     /// Whether the follower's disk works, and has for at least `ticks`.
     fn is_writable(&self, follower: u64, ticks: usize) -> bool {
-        matches!(self.disk_of(follower), Some((DiskHealth::Prompt, time)) if time >= TICK * ticks as u32)
+        let needed =
+            TICK * ticks as u32 * if self.were_slow.contains(&follower) { RELAPSE_FACTOR } else { 1 };
+        matches!(self.disk_of(follower), Some((DiskHealth::Prompt, time)) if time >= needed)
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -153,6 +159,7 @@ impl Voter {
                 durability: Durability::default(),
                 room: RoomLedger::new(self.applied),
                 disks: BTreeMap::new(),
+                were_slow: BTreeSet::new(),
                 failing: BTreeSet::new(),
                 failed_ticks: 0,
                 owes_entry: false,
