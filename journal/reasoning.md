@@ -16,7 +16,7 @@ The engine gained no operator and no message, so nodes of format 16 run their pa
 
 | question | chosen | why not otherwise |
 | --- | --- | --- |
-| Where the hierarchy is walked | In the entry node's memory, and sent as `VALUES` | A path in the query would need the axioms' graphs as a third kind of dataset, beside `FROM` and `FROM NAMED`, in every message. |
+| Where the hierarchy is walked | In the entry node's memory, and sent as `VALUES` | As a path in the query it would be walked again for each pattern. Only the hierarchy's own triples and the restrictions are walked so. |
 | `?x a ?class` in a large hierarchy | One more query asks which classes are stated, and only those are expanded | All pairs of 100,000 classes are 600,000 rows. An update does send all pairs, since that question would have to be in its read set. |
 | Blank classes | They infer nothing, and are listed | To give `?x a _:restriction` is half of what that axiom means. |
 | The inverse of an edge between classes | There is none | With the superclasses of the filler it makes everything part of everything: X has a part that is an anatomical entity, so "anatomical entity" is part of X, and every organ is one. |
@@ -28,6 +28,21 @@ So an expansion of over 48 patterns now first asks which properties are in use, 
 `SELECT DISTINCT ?p { ?s ?p ?o }` took 4 ms on 20 million triples, where `VALUES ?p { … } FILTER EXISTS { ?s ?p ?o }` for eight properties took 360 ms.
 
 **A trap.** In no steps, a path leads from each node of the graph to itself. If the ontology is in another graph, a class can be a node only by an inferred type. Such paths get a further arm for those classes.
+
+## Whole or not at all
+
+A review found three half-applied kinds of axiom: blank classes as steps of a hierarchy, restrictions in graphs that were not among the `axioms`, and `owl:Thing`. They had one cause.
+Patterns for `rdfs:subClassOf` and for restrictions walked the *facts*, so they took any triple for an axiom. Now [one module](../crates/infer/src/stated.rs) writes every such step, and reads it in the axioms' graphs with the tests that `explain` negates.
+
+The first design had feared a third kind of dataset in every message. That was wrong: a scan already carries a token's rules for graphs, so the axioms' rules ride in that field, and nodes of format 16 run them.
+
+| where the edge of a restriction holds | verdict |
+| --- | --- |
+| In the graph that states it | `--axioms uberon` over specimens in another graph would find their classes but not their sites, and a chain with one stored link would be half applied. |
+| There, and in the default graph | The same inside `GRAPH`. |
+| **In every graph** | Chosen. The price is that `GRAPH ?g { ?a :partOf ?b }` gives it once for each graph. |
+
+A hierarchy's own triples stay in their graph, or `?s ?p ?o` would list all of it for each graph. A query that finds no axiom gets a warning and no refusal, since its token may rightly see none.
 
 ## Checks
 
@@ -57,5 +72,3 @@ A query without `infer` gained two look-ups among its parameters and one branch.
 
 - `GRAPH ?g { ?s ?p ?o }` has paths inside, and so goes graph by graph.
 - Under an expanded property, `text:query` filters the matches, and does not start from the word files.
-- With `infer=relations`, a graph that holds an ontology but is not among the `axioms` gives the edges of its restrictions without their transitivity, and `explain` says nothing. An independent review found that the manual's own example did so. Restrictions should count only in the axioms' graphs, or `explain` should name such a graph.
-- The same review found that an axiom with a blank class is listed as not honoured, but is still a step of `rdfs:subClassOf`. The manual now says so.

@@ -614,3 +614,8 @@ It also applies the rule of `dead_nodes`: the others must recover the write afte
 
 The first replacement had only the rule of `dead_nodes`. An independent reader agreed that the run had kept the promise, but found that rule weaker than the promise: one zone's log could serve another's replicas,
 and a deposed leader's entries could count. The rule for each shard is that reader's proposal, and nobody has reviewed its code. The reader could not exclude that node 5's copy had stalled, since the log shows no progress of copies.
+
+## The reference for random ontologies
+
+It took a restriction or a step of a hierarchy from whichever graph was asked, and followed blank classes, as the product did. Both [were wrong](reasoning.md#whole-or-not-at-all).
+It now takes them only from the axioms' graph. The generator also draws the half-applied kinds, so each seed gives other data. The comparison of all rows is unchanged.

@@ -1,11 +1,11 @@
 //! Small constructors for SPARQL's algebra.
 
-use oxrdf::Variable;
+use oxrdf::{NamedNodeRef, Variable};
 use spargebra::algebra::{Expression, Function, GraphPattern};
 use spargebra::term::TermPattern;
 
 /// It has no solution.
-fn nothing() -> GraphPattern {
+pub fn nothing() -> GraphPattern {
     GraphPattern::Values { variables: Vec::new(), bindings: Vec::new() }
 }
 
@@ -38,8 +38,17 @@ pub fn distinct(inner: GraphPattern, terms: impl IntoIterator<Item = TermPattern
     GraphPattern::Distinct { inner: Box::new(GraphPattern::Project { inner: Box::new(inner), variables }) }
 }
 
-pub fn where_iri(inner: GraphPattern, term: &TermPattern) -> GraphPattern {
-    filter(inner, term, |variable| Expression::FunctionCall(Function::IsIri, vec![variable]))
+/// Where the `term` is an IRI, and none of the `excluded`.
+pub fn where_name(inner: GraphPattern, term: &TermPattern, excluded: &[NamedNodeRef<'_>]) -> GraphPattern {
+    if matches!(term, TermPattern::NamedNode(name) if excluded.contains(&name.as_ref())) {
+        return join([nothing(), inner]);
+    }
+    let inner = filter(inner, term, |variable| Expression::FunctionCall(Function::IsIri, vec![variable]));
+    let list = || excluded.iter().map(|it| it.into_owned().into()).collect();
+    match excluded {
+        [] => inner,
+        _ => filter(inner, term, |variable| Expression::Not(Expression::In(variable.into(), list()).into())),
+    }
 }
 
 pub fn where_no_literal(inner: GraphPattern, term: &TermPattern) -> GraphPattern {
@@ -47,7 +56,7 @@ pub fn where_no_literal(inner: GraphPattern, term: &TermPattern) -> GraphPattern
     filter(inner, term, |variable| Expression::Not(Box::new(is_literal(variable))))
 }
 
-/// By a `test` that every IRI passes, and no literal.
+/// By a `test` that no literal passes, and any IRI that the `term` may be.
 fn filter(inner: GraphPattern, term: &TermPattern, test: impl Fn(Expression) -> Expression) -> GraphPattern {
     match term {
         TermPattern::Variable(variable) => {

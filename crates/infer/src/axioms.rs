@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use oxrdf::{NamedNodeRef, Triple};
+use oxrdf::{NamedNodeRef, TermRef, Triple};
 use spargebra::Query;
 
 use crate::vocabulary::*;
@@ -18,7 +18,13 @@ pub const CLASS_PREDICATES: [NamedNodeRef<'_>; 2] = [SUB_CLASS_OF, EQUIVALENT_CL
 
 /// For [`Classes::new`](crate::Classes::new).
 pub static CLASSES: LazyLock<Arc<Query>> = LazyLock::new(|| {
-    select("VALUES ?p { rdfs:subClassOf owl:equivalentClass } ?s ?p ?o FILTER(isIRI(?s) && isIRI(?o))", "")
+    select(
+        &format!(
+            "VALUES ?p {{ rdfs:subClassOf owl:equivalentClass }} ?s ?p ?o FILTER({})",
+            is_between_names()
+        ),
+        "",
+    )
 });
 
 /// For [`Properties::new`](crate::Properties::new).
@@ -32,23 +38,45 @@ pub static PROPERTIES: LazyLock<Arc<Query>> = LazyLock::new(|| {
     )
 });
 
-/// For [`Ontology::restricted`](crate::Ontology::restricted). It and the next are for the graphs of the facts.
+/// For [`Ontology::restricted`](crate::Ontology::restricted).
 pub static RESTRICTED: LazyLock<Arc<Query>> =
     LazyLock::new(|| parse("SELECT DISTINCT ?p { [] owl:onProperty ?p }"));
+
+/// The kinds of axioms that there are.
+pub static KINDS: LazyLock<Arc<Query>> = LazyLock::new(|| any_axiom("?kind", ""));
+
+/// The named graphs that have any axiom.
+pub static GRAPHS: LazyLock<Arc<Query>> = LazyLock::new(|| any_axiom("?g", "GRAPH ?g"));
+
+fn any_axiom(column: &str, graph: &str) -> Arc<Query> {
+    parse(&format!(
+        "SELECT DISTINCT {column} {{
+           {{ VALUES ?kind {{ rdfs:subClassOf owl:equivalentClass rdfs:subPropertyOf owl:equivalentProperty owl:inverseOf
+                             rdfs:domain rdfs:range owl:propertyChainAxiom }} {graph} {{ [] ?kind [] }} }}
+           UNION {{ VALUES ?kind {{ owl:SymmetricProperty owl:TransitiveProperty }} {graph} {{ [] a ?kind }} }} }}"
+    ))
+}
 
 /// For [`Options::used_properties`](crate::Options::used_properties).
 pub static USED_PROPERTIES: LazyLock<Arc<Query>> = LazyLock::new(|| parse("SELECT DISTINCT ?p { [] ?p [] }"));
 
-/// The predicate, and perhaps the object, of all triples that [`CLASSES`] and [`PROPERTIES`] depend on.
-pub fn read() -> impl Iterator<Item = (NamedNodeRef<'static>, Option<NamedNodeRef<'static>>)> {
+/// A predicate, and perhaps an object.
+pub type Triples = (NamedNodeRef<'static>, Option<NamedNodeRef<'static>>);
+
+/// All triples that [`CLASSES`], [`PROPERTIES`] and perhaps [`RESTRICTED`] depend on.
+pub fn read(reads_relations: bool) -> impl Iterator<Item = Triples> {
     let of_properties =
         [SUB_PROPERTY_OF, EQUIVALENT_PROPERTY, INVERSE_OF, DOMAIN, RANGE, PROPERTY_CHAIN, FIRST, REST];
+    let predicates =
+        CLASS_PREDICATES.into_iter().chain(of_properties).chain(reads_relations.then_some(ON_PROPERTY));
     let kinds = [SYMMETRIC, TRANSITIVE].map(|kind| (TYPE, Some(kind)));
-    CLASS_PREDICATES.into_iter().chain(of_properties).map(|predicate| (predicate, None)).chain(kinds)
+    predicates.map(|predicate| (predicate, None)).chain(kinds)
 }
 
-/// The predicate of all triples that [`RESTRICTED`] depends on.
-pub const RESTRICTING_PREDICATE: NamedNodeRef<'_> = ON_PROPERTY;
+/// All triples that a rewritten pattern reads in the graphs of the axioms.
+pub fn walked() -> impl Iterator<Item = Triples> {
+    ORDERS.into_iter().flatten().chain([ON_PROPERTY, SOME_VALUES_FROM]).map(|predicate| (predicate, None))
+}
 
 /// An axiom from which nothing is inferred.
 #[derive(Debug, Clone)]
@@ -60,10 +88,15 @@ pub struct Ignored {
 impl Ignored {
     /// For a triple that [`of_other_kinds`] has given.
     pub fn of_other_kind(axiom: Triple) -> Self {
-        let has_expression =
-            CLASS_PREDICATES.contains(&axiom.predicate.as_ref()) || axiom.object.is_blank_node();
-        let why = if has_expression {
+        let is_universal = |term: TermRef<'_>| UNIVERSAL_CLASSES.iter().any(|&it| term == it.into());
+        let why = if axiom.subject.is_blank_node() && axiom.predicate != TYPE || axiom.object.is_blank_node()
+        {
             "it has a class expression or a list"
+        } else if CLASS_PREDICATES.contains(&axiom.predicate.as_ref()) {
+            match is_universal(axiom.subject.as_ref().into()) || is_universal(axiom.object.as_ref()) {
+                true => "it would apply to everything",
+                false => "it has something other than a class",
+            }
         } else {
             "no rule reads this kind of axiom"
         };
@@ -74,15 +107,21 @@ impl Ignored {
 /// The axioms of OWL and SWRL that no other query here reads, and one more than [`LISTED_MAX`] if there are more.
 pub fn of_other_kinds(reads_relations: bool) -> Arc<Query> {
     let unless_relation = match reads_relations {
-        true => "FILTER NOT EXISTS { ?o owl:onProperty ?on; owl:someValuesFrom ?some
-                                     FILTER(?p = rdfs:subClassOf && isIRI(?s) && isIRI(?on) && isIRI(?some)) }",
-        false => "",
+        true => format!(
+            "FILTER NOT EXISTS {{ ?o owl:onProperty ?on; owl:someValuesFrom ?some
+               FILTER(?p = rdfs:subClassOf && isIRI(?s) && ?s NOT IN ({}) && isBlank(?o) && isIRI(?on) && ?on NOT IN ({})
+                      && isIRI(?some)) }}",
+            list(&UNIVERSAL_CLASSES),
+            list(&RESERVED)
+        ),
+        false => String::new(),
     };
+    let is_between_names = is_between_names();
     let pattern = format!(
         "{{ VALUES ?p {{ owl:sameAs owl:differentFrom owl:disjointWith owl:disjointUnionOf owl:propertyDisjointWith owl:hasKey }}
             ?s ?p ?o }}
          UNION {{ VALUES ?p {{ owl:intersectionOf owl:unionOf owl:complementOf owl:oneOf owl:onProperty }} ?s ?p ?o FILTER(isIRI(?s)) }}
-         UNION {{ VALUES ?p {{ rdfs:subClassOf owl:equivalentClass }} ?s ?p ?o FILTER(!isIRI(?s) || !isIRI(?o)) {unless_relation} }}
+         UNION {{ VALUES ?p {{ rdfs:subClassOf owl:equivalentClass }} ?s ?p ?o FILTER(!({is_between_names})) {unless_relation} }}
          UNION {{ VALUES ?p {{ rdf:type }} ?o a ?kind . ?s a ?o FILTER(isBlank(?o)) VALUES ?kind {{ owl:Restriction owl:Class }} }}
          UNION {{ VALUES ?p {{ rdf:type }} ?s a ?o
                   VALUES ?o {{ owl:FunctionalProperty owl:InverseFunctionalProperty owl:ReflexiveProperty owl:IrreflexiveProperty
@@ -90,6 +129,18 @@ pub fn of_other_kinds(reads_relations: bool) -> Arc<Query> {
                               owl:NegativePropertyAssertion <http://www.w3.org/2003/11/swrl#Imp> }} }}"
     );
     select(&pattern, &format!("ORDER BY ?p ?s ?o LIMIT {}", LISTED_MAX + 1))
+}
+
+/// Whether `?s ?p ?o`, with one of the [`CLASS_PREDICATES`], is honoured as a step in the hierarchy.
+fn is_between_names() -> String {
+    let universal = list(&UNIVERSAL_CLASSES);
+    format!(
+        "isIRI(?s) && isIRI(?o) && ?s NOT IN ({universal}) && (?p = rdfs:subClassOf || ?o NOT IN ({universal}))"
+    )
+}
+
+fn list(names: &[NamedNodeRef<'_>]) -> String {
+    Vec::from_iter(names.iter().map(ToString::to_string)).join(", ")
 }
 
 fn select(pattern: &str, modifiers: &str) -> Arc<Query> {

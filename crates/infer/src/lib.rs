@@ -6,10 +6,10 @@
 //! - `hierarchy` finds what is above and below a class or a property.
 //! - `properties` sorts the axioms about those. By them `expansion` makes a property into a `way`,
 //!   which is a regular expression over stored edges.
-//! - `matches` writes the algebra for one triple pattern.
+//! - `matches` writes the algebra for one triple pattern, and `stated` for the axioms that it walks where they are stored.
 //! - `rewrite` walks a query, and takes its paths apart.
 //!
-//! Axioms are used as they are stated: one that would itself follow from others does not count. On the way to a triple a
+//! An axiom is honoured whole, or not at all. Axioms are used as they are stated: one that would itself follow from others does not count. On the way to a triple a
 //! literal may be a subject, as in [OWL 2 RL](https://www.w3.org/TR/owl2-profiles/#OWL_2_RL), but no answer has one.
 
 mod algebra;
@@ -20,6 +20,7 @@ mod hierarchy;
 mod matches;
 mod properties;
 mod rewrite;
+mod stated;
 mod vocabulary;
 mod way;
 
@@ -41,6 +42,10 @@ pub struct Ontology {
 }
 
 impl Ontology {
+    pub fn is_empty(&self) -> bool {
+        self.classes.0.items().is_empty() && self.properties.is_empty() && self.restricted.is_empty()
+    }
+
     pub fn size_bytes(&self) -> usize {
         let restricted = self.restricted.iter().map(budget::name_bytes).sum::<usize>();
         self.classes.size_bytes() + self.properties.size_bytes() + restricted

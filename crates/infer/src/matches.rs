@@ -6,12 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hexad_model::Result;
 use hexad_sparql::Repetition;
-use oxrdf::{NamedNode, NamedNodeRef, Variable};
+use oxrdf::{NamedNode, Variable};
 use spargebra::algebra::GraphPattern;
 use spargebra::term::{NamedNodePattern, TermPattern, TriplePattern};
 
 use crate::Ontology;
-use crate::algebra::{join, union, where_iri, where_no_literal};
+use crate::algebra::{join, union, where_no_literal};
 use crate::budget::Budget;
 use crate::expansion::{Edges, Expansion};
 use crate::hierarchy::Direction;
@@ -36,6 +36,10 @@ pub(crate) struct Writer<'a> {
     pub budget: Budget<'a>,
     /// If set, each stored triple is read in `GRAPH ?graph`.
     pub graph: Option<Variable>,
+    /// Whether the active graph is known to hold all the axioms.
+    pub has_axioms: bool,
+    /// One name for all graphs of the axioms.
+    pub axiom_graphs: NamedNode,
     /// If set, a pattern with a variable for its class finds only these as the stated classes of its subjects.
     pub stated_classes: Option<&'a BTreeSet<NamedNode>>,
     /// The subjects of those patterns.
@@ -207,54 +211,13 @@ impl<'a> Writer<'a> {
         let step = &self.along(&step_from, way, &step_to)?;
         self.graph = graph;
         let zero_steps = times == Times::ZeroOrMore;
-        Ok(self.in_graph(
-            Repetition { subject: from, object: to, step, zero_steps, many_steps: true }.to_pattern(),
-        ))
-    }
-
-    /// The named classes of which one is below a restriction on the `property`, and the other above its filler.
-    fn between_classes(
-        &mut self,
-        from: &TermPattern,
-        property: Variable,
-        to: &TermPattern,
-    ) -> Result<GraphPattern> {
-        let (restriction, filler) = (self.fresh().into(), self.fresh().into());
-        let upwards = upwards(ORDERS[0]);
-        let parts = [
-            self.leg(from, &upwards, Times::OneOrMore, &restriction)?,
-            self.stored(&restriction, ON_PROPERTY.into_owned(), &property.into())?,
-            self.stored(&restriction, SOME_VALUES_FROM.into_owned(), &filler)?,
-            self.leg(&filler, &upwards, Times::ZeroOrMore, to)?,
-        ];
-        Ok(where_iri(where_iri(join(parts), from), to))
-    }
-
-    /// `None` unless the `property` is one of the [`ORDERS`].
-    fn of_order(
-        &mut self,
-        subject: &TermPattern,
-        property: NamedNodeRef<'_>,
-        object: &TermPattern,
-    ) -> Result<Option<GraphPattern>> {
-        let Some(order @ [below, equivalent]) = ORDERS.into_iter().find(|order| order.contains(&property))
-        else {
-            return Ok(None);
-        };
-        let both_ways = |property| [Role::of(property), Role::of(property).inverse()];
-        let pairs = if property == equivalent {
-            self.leg(subject, &Way::along(both_ways(equivalent)), Times::OneOrMore, object)?
-        } else {
-            // Whatever the order mentions is below itself. If one end of a path is mentioned, so is the other.
-            let (end, other) =
-                (if let TermPattern::Variable(_) = object { subject } else { object }, self.fresh());
-            let mentions = Way::along([below, equivalent].into_iter().flat_map(both_ways));
-            join([
-                self.along(end, &mentions, &other.into())?,
-                self.leg(subject, &upwards(order), Times::ZeroOrMore, object)?,
-            ])
-        };
-        Ok(Some(where_no_literal(pairs, subject)))
+        let paths = Repetition { subject: from, object: to, step, zero_steps, many_steps: true }.to_pattern();
+        let mut arms = vec![self.in_graph(paths)];
+        // The edge of a restriction, in the leg beside this one, may end at a class that the graph does not mention.
+        if zero_steps && !self.has_axioms && !self.ontology.restricted.is_empty() {
+            arms.push(self.same_class(from, to)?);
+        }
+        Ok(union(arms))
     }
 
     pub fn of_type(&mut self, subject: &TermPattern, class: &TermPattern) -> Result<GraphPattern> {
@@ -417,9 +380,4 @@ impl<'a> Writer<'a> {
         }
         Ok(union(arms))
     }
-}
-
-/// One step up in one of the [`ORDERS`].
-fn upwards([below, equivalent]: [NamedNodeRef<'_>; 2]) -> Way {
-    Way::along([Role::of(below), Role::of(equivalent), Role::of(equivalent).inverse()])
 }

@@ -22,7 +22,8 @@ const CHAIN_LINKS_MAX: usize = 64;
 const AXIOM_BYTES: usize = 512;
 
 const NOT_A_PROPERTY: &str = "it has something other than a property, or the inverse of one";
-const RESERVED: &str = "it is about a property that the rules themselves read";
+const ABOUT_RULES: &str = "it is about a property that the rules themselves read";
+const UNIVERSAL: &str = "it would apply to every pair of things";
 
 pub struct Properties {
     pub(crate) hierarchy: Hierarchy<Role>,
@@ -80,12 +81,19 @@ impl<'a> Parts<'a> {
             (TermRef::BlankNode(_), Some(TermRef::NamedNode(property))) => Role::of(property).inverse(),
             _ => return Err(NOT_A_PROPERTY),
         };
-        if is_reserved(role.property.as_ref()) { Err(RESERVED) } else { Ok(role) }
+        match role.property.as_ref() {
+            property if is_reserved(property) => Err(ABOUT_RULES),
+            property if UNIVERSAL_PROPERTIES.contains(&property) => Err(UNIVERSAL),
+            _ => Ok(role),
+        }
     }
 
-    /// A role that is only ever concluded may be `rdf:type`.
+    /// A role that is only ever concluded may be `rdf:type`, or universal.
     fn implied_role(&self, term: TermRef<'a>) -> Result<Role, &'static str> {
-        if term == TYPE.into() { Ok(Role::of(TYPE)) } else { self.role(term) }
+        match term {
+            TermRef::NamedNode(it) if it == TYPE || UNIVERSAL_PROPERTIES.contains(&it) => Ok(Role::of(it)),
+            _ => self.role(term),
+        }
     }
 
     fn links(&self, mut list: TermRef<'a>) -> Result<Vec<Role>, &'static str> {
@@ -210,6 +218,10 @@ impl Properties {
             }
         }
         Ok(())
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.size_bytes == 0
     }
 
     pub fn ignored(&self) -> &[Ignored] {

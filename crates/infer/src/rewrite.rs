@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::mem::{replace, take};
 
-use hexad_model::Result;
-use hexad_sparql::{Repetition, Reserve, operands_mut};
+use hexad_model::{AllowedGraphs, Result};
+use hexad_sparql::{Repetition, Reserve, name_axiom_graphs, operands_mut};
 use oxrdf::{NamedNode, Variable};
 use spargebra::algebra::{
     AggregateExpression, Expression, GraphPattern, OrderExpression, PropertyPathExpression as Path,
@@ -19,8 +19,10 @@ use crate::matches::{Matches, Writer};
 use crate::vocabulary::TYPE;
 use crate::way::Role;
 
-#[derive(Default, Clone, Copy)]
+#[derive(Clone, Copy)]
 pub struct Options<'a> {
+    /// Those that the ontology was read from.
+    pub axiom_graphs: &'a AllowedGraphs,
     /// Whether the query's default graph is known to hold all the axioms.
     pub has_axioms_in_default_graph: bool,
     /// `?x a ?class` needs a list of classes with all that are above them. If this is set, the list has only these.
@@ -54,11 +56,13 @@ impl Ontology {
             expansion: Expansion::new(self, options.used_properties),
             budget,
             graph: None,
+            has_axioms: options.has_axioms_in_default_graph,
+            axiom_graphs: name_axiom_graphs(options.axiom_graphs),
             stated_classes: options.stated_classes,
             classified: Vec::new(),
             variables: 0,
         };
-        let mut walk = Walk { writer, has_axioms: options.has_axioms_in_default_graph, is_counted: true };
+        let mut walk = Walk { writer, is_counted: true };
         walk.pattern(&mut pattern)?;
         let stated_classes = walk.stated_classes()?;
         Ok(Rewritten { pattern, stated_classes, unused_properties: walk.writer.expansion.left_out })
@@ -67,8 +71,6 @@ impl Ontology {
 
 struct Walk<'a> {
     writer: Writer<'a>,
-    /// Whether the active graph is known to hold all the axioms.
-    has_axioms: bool,
     /// False inside the step of a repeated path.
     is_counted: bool,
 }
@@ -92,9 +94,9 @@ impl Walk<'_> {
                 return self.leaf(pattern);
             }
             P::Graph { inner, .. } => {
-                let had_axioms = replace(&mut self.has_axioms, false);
+                let had_axioms = replace(&mut self.writer.has_axioms, false);
                 self.pattern(inner)?;
-                self.has_axioms = had_axioms;
+                self.writer.has_axioms = had_axioms;
                 return Ok(());
             }
             P::Join { left, right } | P::Union { left, right } | P::Minus { left, right } => {
@@ -146,8 +148,9 @@ impl Walk<'_> {
             // As a column of each stored triple, the graph costs nothing. Around a subquery, it takes stages for each graph.
             GraphPattern::Graph { name: NamedNodePattern::Variable(name), mut inner } => {
                 self.writer.graph = Some(name);
+                let had_axioms = replace(&mut self.writer.has_axioms, false);
                 self.leaf(&mut inner)?;
-                self.writer.graph = None;
+                (self.writer.graph, self.writer.has_axioms) = (None, had_axioms);
                 *inner
             }
             other => other,
@@ -228,7 +231,8 @@ impl Walk<'_> {
         })
     }
 
-    /// In no steps, a path leads from each node of the graph to itself. A class may be one only by an inferred type.
+    /// In no steps, a path leads from each node of the graph to itself. A class may be one only by an inferred type, or
+    /// by the edge of a restriction.
     fn with_new_nodes(
         &mut self,
         paths: GraphPattern,
@@ -236,10 +240,10 @@ impl Walk<'_> {
         to: &Variable,
     ) -> Result<GraphPattern> {
         let class = TermPattern::from(from.clone());
-        if self.has_axioms || self.writer.is_only_stated(&class) {
+        let Ontology { classes, properties, restricted } = self.writer.ontology;
+        if self.writer.has_axioms || (self.writer.is_only_stated(&class) && restricted.is_empty()) {
             return Ok(paths);
         }
-        let Ontology { classes, properties, .. } = self.writer.ontology;
         let uppers =
             classes.0.items().iter().filter(|class| classes.0.directly_below(class).next().is_some());
         let uppers = BTreeSet::from_iter(uppers.chain(properties.domains.iter().map(|(domain, _)| domain)));
@@ -248,8 +252,17 @@ impl Walk<'_> {
             false => self.writer.values([from, to], uppers.into_iter().map(|it| [it, it]))?,
         };
         let member = self.writer.fresh().into();
-        let new_nodes = join([list, self.writer.of_type(&member, &class)?]);
-        Ok(distinct(union(vec![paths, new_nodes]), [class, to.clone().into()]))
+        let mut arms = vec![paths, join([list, self.writer.of_type(&member, &class)?])];
+        if !restricted.is_empty() {
+            let ends = self.writer.ends_of_edges(&class)?;
+            let (variable, expression) = (to.clone(), from.clone().into());
+            arms.push(if from == to {
+                ends
+            } else {
+                GraphPattern::Extend { inner: ends.into(), variable, expression }
+            });
+        }
+        Ok(distinct(union(arms), [class, to.clone().into()]))
     }
 
     fn stated_classes(&mut self) -> Result<Option<GraphPattern>> {

@@ -32,6 +32,8 @@ pub struct Program {
 pub struct Dataset {
     pub default: Option<Vec<usize>>,
     pub named: Option<Vec<usize>>,
+    /// What [`Graph::Axioms`] stands for.
+    pub axioms: Option<hexad_model::AllowedGraphs>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -55,6 +57,8 @@ pub enum Graph {
     Named(Slot),
     /// The graph that the innermost [`Kind::EachGraph`] is at.
     Current,
+    /// The union of the graphs that a request with `infer` takes its axioms from.
+    Axioms,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]

@@ -34,6 +34,7 @@ use crate::{Problem, Server, negotiation, unsupported};
 pub const COMMIT: HeaderName = HeaderName::from_static("hexad-commit");
 const DELETES: HeaderName = HeaderName::from_static("hexad-deletes");
 const INSERTS: HeaderName = HeaderName::from_static("hexad-inserts");
+const WARNING: HeaderName = HeaderName::from_static("hexad-warning");
 const SERVER_TIMING: HeaderName = HeaderName::from_static("server-timing");
 const QUERY_ID: HeaderName = HeaderName::from_static("hexad-query-id");
 /// How many headers an answer has, with those that every response gets.
@@ -202,7 +203,8 @@ impl Question {
         };
         let length = [(header::CONTENT_LENGTH, spool.len_bytes())];
         let response = respond(self.format, commit, gzip.is_some(), spool.into_body());
-        Ok(((length, response).into_response(), digest))
+        let warning = answer.warning.map(|text| [(WARNING, text)]);
+        Ok(((length, warning, response).into_response(), digest))
     }
 
     async fn streamed(mut self, server: &Arc<Server>) -> Result<Response, Problem> {

@@ -5,6 +5,7 @@
 //! filter on numbers or dates runs without the dictionary, and without making a string.
 
 mod aggregate;
+mod axiom_graphs;
 mod clues;
 mod eval;
 mod exact_sum;
@@ -20,6 +21,7 @@ mod value;
 mod xpath;
 
 pub use aggregate::{Accumulator, AggregateKind};
+pub use axiom_graphs::{axiom_graphs, name_axiom_graphs};
 pub use eval::{Context, Evaluator, Math, Row, Toll};
 pub use expr::{Comparison, Expr, Function, Scope, operands, operands_mut};
 pub use ordinal::{compare_ids, ordinal, ranges_within};

@@ -24,6 +24,9 @@ pub enum Axiom {
 pub const TYPE: &str = "rdf:type";
 pub const SUB_CLASS: &str = "rdfs:subClassOf";
 
+const ORDERS: [[&str; 2]; 2] =
+    [[SUB_CLASS, "owl:equivalentClass"], ["rdfs:subPropertyOf", "owl:equivalentProperty"]];
+
 pub fn triple(subject: &str, predicate: &str, object: &str) -> Triple {
     [subject, predicate, object].map(str::to_owned)
 }
@@ -126,27 +129,38 @@ fn apply(graph: &mut Graph, axiom: &Axiom) {
     }
 }
 
-fn order(graph: &mut Graph, below: &str, same: &str) {
-    add(graph, same, flipped(pairs(graph, same)));
-    add(graph, below, pairs(graph, same));
-    let mentioned = pairs(graph, below).into_iter().flat_map(<[String; 2]>::from);
-    add(graph, below, mentioned.map(|it| (it.clone(), it)).collect());
-    for predicate in [below, same] {
-        add(graph, predicate, compose(&pairs(graph, predicate), &pairs(graph, predicate)));
-    }
+/// The closure of the honoured axioms among the triples of a hierarchy.
+fn order(stated: &Graph, [below, same]: [&str; 2]) -> Graph {
+    let is_step = |[s, p, o]: &&Triple| {
+        (p == below || p == same)
+            && s.starts_with(':')
+            && (o.starts_with(':') || (p == below && !o.starts_with('_')))
+    };
+    let mut graph = stated.iter().filter(is_step).cloned().collect();
+    saturate(&mut graph, |graph| {
+        add(graph, same, flipped(pairs(graph, same)));
+        add(graph, below, pairs(graph, same));
+        let mentioned = pairs(graph, below).into_iter().flat_map(<[String; 2]>::from);
+        add(graph, below, mentioned.map(|it| (it.clone(), it)).collect());
+        for predicate in [below, same] {
+            add(graph, predicate, compose(&pairs(graph, predicate), &pairs(graph, predicate)));
+        }
+    });
+    graph
 }
 
 /// An inverse is a property of its own here, named with a `^`, since an edge between classes cannot be turned round.
-fn add_relations(graph: &mut Graph, axioms: &[Axiom]) {
+fn add_relations(graph: &mut Graph, axioms: &[Axiom], stated: &Graph) {
     let mut edges = graph.clone();
     edges.extend(graph.iter().map(|[s, p, o]| triple(o, &format!("^{p}"), s)));
-    let below = pairs(graph, SUB_CLASS);
-    for (restriction, property) in pairs(graph, "owl:onProperty") {
+    let below = pairs(&order(stated, ORDERS[0]), SUB_CLASS);
+    for (restriction, property) in pairs(stated, "owl:onProperty") {
         let fillers =
-            pairs(graph, "owl:someValuesFrom").into_iter().filter(|it| it.0 == restriction).collect();
-        let mut related = compose(&compose(&below, &fillers), &below);
-        related.extend(compose(&below, &fillers));
-        related.retain(|(a, b)| a.starts_with(':') && b.starts_with(':'));
+            pairs(stated, "owl:someValuesFrom").into_iter().filter(|it| it.0 == restriction).collect();
+        let mut related = compose(&pairs(stated, SUB_CLASS), &fillers);
+        related.retain(|(owner, _)| owner.starts_with(':'));
+        related.extend(compose(&below, &related));
+        related.extend(compose(&related, &below));
         add(&mut edges, &property, related);
     }
     let name = |(property, is_inverse): &Role, is_mirrored: bool| {
@@ -167,15 +181,13 @@ fn add_relations(graph: &mut Graph, axioms: &[Axiom]) {
     graph.extend(edges.into_iter().filter(|it| !it[1].starts_with('^')));
 }
 
-pub fn closure(facts: &Graph, axioms: &[Axiom], reads_relations: bool) -> Graph {
+/// `stated` is the graph of the `axioms`.
+pub fn closure(facts: &Graph, axioms: &[Axiom], stated: &Graph, reads_relations: bool) -> Graph {
     let mut graph = facts.clone();
-    saturate(&mut graph, |graph| {
-        axioms.iter().for_each(|axiom| apply(graph, axiom));
-        order(graph, SUB_CLASS, "owl:equivalentClass");
-        order(graph, "rdfs:subPropertyOf", "owl:equivalentProperty");
-    });
+    saturate(&mut graph, |graph| axioms.iter().for_each(|axiom| apply(graph, axiom)));
+    graph.extend(ORDERS.into_iter().flat_map(|names| order(&(facts & stated), names)));
     if reads_relations {
-        add_relations(&mut graph, axioms);
+        add_relations(&mut graph, axioms, stated);
     }
     graph.retain(|[subject, ..]| !subject.starts_with('"'));
     graph

@@ -129,6 +129,74 @@ fn explain_lists_the_axioms_that_infer_nothing_and_they_are_not_half_applied() {
     );
 }
 
+fn not_honoured(cluster: &Cluster, parameters: &str) -> serde_json::Value {
+    send(cluster, "query", &format!("{parameters}&explain=plan"), "ASK {}").ok().json()["inference"].take()
+}
+
+#[test]
+fn an_axiom_with_a_blank_class_is_not_half_applied() {
+    let cluster = holding(
+        ":A owl:equivalentClass [ owl:onProperty :p; owl:someValuesFrom :B ] . :C rdfs:subClassOf [ rdfs:subClassOf :D ] .
+         :E rdfs:subClassOf :Named . :Named owl:onProperty :p; owl:someValuesFrom :B .
+         :F rdfs:subClassOf [ owl:onProperty :p; owl:someValuesFrom [ rdfs:subClassOf :B ] ] .",
+    );
+    assert_eq!(ask(&cluster, "infer=relations", "SELECT * { ?s :p ?o }"), [""; 0]);
+    assert_eq!(ask(&cluster, "infer=relations", "SELECT * { :C rdfs:subClassOf ?o }"), ["_"]);
+    assert_eq!(not_honoured(&cluster, "infer=relations")["not_honoured"].as_array().unwrap().len(), 6);
+}
+
+#[test]
+fn an_axiom_about_everything_is_listed_and_not_half_applied() {
+    let cluster = holding(
+        "owl:Thing rdfs:subClassOf :Any, [ owl:onProperty :p; owl:someValuesFrom :B ] . :All owl:equivalentClass owl:Thing .
+         :A rdfs:subClassOf owl:Thing . :x a :A; :q :y . :q rdfs:subPropertyOf owl:topObjectProperty .
+         owl:topObjectProperty rdfs:domain :Any .",
+    );
+    let listed = not_honoured(&cluster, "infer=relations");
+    assert_eq!(listed["not_honoured"].as_array().unwrap().len(), 4, "{listed}");
+    let thing = "<http://www.w3.org/2002/07/owl#Thing>";
+    assert_eq!(ask(&cluster, "infer=relations", "SELECT * { :x a ?c }"), [":A", thing]);
+    assert_eq!(ask(&cluster, "infer=relations", "SELECT ?o { :A ?p ?o }"), [":A", thing]);
+}
+
+#[test]
+fn restrictions_and_hierarchies_come_from_the_graphs_of_the_other_axioms() {
+    let cluster = holding(&format!(
+        "GRAPH :onto {{ {BIOBANK} }} GRAPH :lab {{ :s3 :site :Alveolus }} :s4 :site :Alveolus .
+         GRAPH :own {{ :Lung rdfs:subClassOf :Mine, [ owl:onProperty :partOf; owl:someValuesFrom :Leg ] . :Mine rdfs:subClassOf :M }}"
+    ));
+    let chosen = "infer=relations&axioms=urn:onto";
+    assert_eq!(ask(&cluster, chosen, "SELECT * { ?s :site/:partOf :Airway }"), [":s4"]);
+    assert_eq!(ask(&cluster, chosen, "SELECT * FROM :lab { ?s :site/:partOf :Airway }"), [":s3"]);
+    assert_eq!(
+        ask(&cluster, chosen, "SELECT * { GRAPH ?g { ?s :site/:partOf :Airway } }"),
+        [":lab :s3", ":onto :s2"]
+    );
+    let united = format!("{chosen}&union-default-graph=true");
+    assert_eq!(ask(&cluster, &united, "SELECT * { :Alveolus :partOf ?o }"), [":Airway", ":Lung", ":Organ"]);
+    assert_eq!(ask(&cluster, &united, "SELECT * { ?s rdfs:subClassOf :M }"), [":Mine"]);
+    assert_eq!(not_honoured(&cluster, chosen)["unread_graphs"], serde_json::json!(["urn:own"]));
+
+    // Without `axioms` none of it applies, and the client is told.
+    let wholes = "SELECT * { GRAPH :onto { :Alveolus :partOf ?o } }";
+    assert_eq!(ask(&cluster, "infer=relations", wholes), [""; 0]);
+    assert_eq!(
+        not_honoured(&cluster, "infer=relations")["unread_graphs"],
+        serde_json::json!(["urn:onto", "urn:own"])
+    );
+    let warnings = |args: &[&str]| {
+        let output =
+            cluster.hexad(&[&["query", "--infer", "ASK {}", "--endpoint", cluster.url(1)], args].concat());
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert!(warnings(&[]).contains("no axiom was found") && warnings(&["--axioms=urn:onto"]).is_empty());
+
+    let text = "INSERT DATA { GRAPH :onto { :Airway rdfs:subClassOf [ owl:onProperty :partOf; owl:someValuesFrom :Body ] } };
+                INSERT { ?s :in :Body } WHERE { ?s :site/:partOf :Body }";
+    send(&cluster, "update", chosen, text).ok();
+    assert_eq!(ask(&cluster, "", "SELECT * { ?s :in :Body }"), [":s4"]);
+}
+
 /// Enough classes below `:Top` for a node to keep them across snapshots.
 fn many_classes(count: usize) -> String {
     String::from_iter((1..count).map(|n| format!(":C{n} rdfs:subClassOf :C{} . ", (n - 1) / 8)))

@@ -81,17 +81,27 @@ impl Generator {
 
     fn facts(&mut self, name: &str) -> Graph {
         let mut facts = Graph::new();
-        for number in 0..self.below(24) {
-            facts.extend(match self.below(10) {
+        for number in 0..self.below(30) {
+            facts.extend(match self.below(13) {
                 0..3 => vec![triple(&self.node(), TYPE, &self.class())],
-                3 => {
+                3 | 10 => {
                     let restriction = &format!("_:{name}{number}");
+                    let predicate = if self.below(4) == 0 { "owl:equivalentClass" } else { SUB_CLASS };
                     vec![
-                        triple(&self.class(), SUB_CLASS, restriction),
+                        triple(&self.class(), predicate, restriction),
                         triple(restriction, "owl:onProperty", &self.property()),
                         triple(restriction, "owl:someValuesFrom", &self.class()),
                     ]
                 }
+                // These infer nothing, in any graph.
+                11 => {
+                    let between = &[format!("_:{name}{number}"), "owl:Thing".into()][self.below(2)];
+                    let above = triple(between, SUB_CLASS, &self.class());
+                    let below = between.starts_with('_').then(|| triple(&self.class(), SUB_CLASS, between));
+                    below.into_iter().chain([above]).collect()
+                }
+                // It is never among the graphs of the axioms.
+                12 if name == "g" => vec![triple(&self.class(), SUB_CLASS, &self.class())],
                 _ => vec![triple(&self.node(), &self.used_property(), &self.object())],
             });
         }
@@ -194,10 +204,16 @@ fn check(seed: u64, inferring: &Cluster, reference: &Cluster) {
         .extend(axioms.iter().enumerate().flat_map(|(number, axiom)| axiom.triples(number)));
     replace_contents(inferring, &graphs);
     let stored = format!("{graphs:?}");
+    let stated = graphs[usize::from(is_apart)].clone();
     if is_union {
         graphs[0] = graphs.iter().flatten().cloned().collect();
     }
-    replace_contents(reference, &graphs.map(|facts| closure(&facts, &axioms, reads_relations)));
+    // A named graph without triples does not exist.
+    let closed = |number: usize| match &graphs[number] {
+        facts if facts.is_empty() && number > 0 => Graph::new(),
+        facts => closure(facts, &axioms, &stated, reads_relations),
+    };
+    replace_contents(reference, &[0, 1, 2].map(closed));
 
     let parameters = format!(
         "infer={}&union-default-graph={is_union}{}",

@@ -52,6 +52,10 @@ impl Planner<'_> {
             }
             Graph::Named(Slot::Const(_)) => Graphs::Only(None),
             Graph::Named(Slot::Var(_)) => self.named_graphs.clone(),
+            Graph::Axioms => match &self.program.dataset.axioms {
+                Some(axioms) => Graphs::of(axioms.intersection(&self.readable)),
+                None => Graphs::Only(None),
+            },
         }
     }
 

@@ -90,6 +90,9 @@ async fn print_answer(args: &Args, text: String) -> Result<()> {
         response.headers().contains_key("hexad-commit"),
         "the answer names no commit; is it hexad?"
     );
+    if let Some(warning) = response.headers().get("hexad-warning").and_then(|it| it.to_str().ok()) {
+        eprintln!("warning: {warning}.");
+    }
     let mut out = std::io::stdout().lock();
     if args.explain.is_some() {
         return Ok(writeln!(out, "{:#}", response.json::<serde_json::Value>().await?)?);

@@ -25,8 +25,7 @@ const POOL_PARTS: usize = 8;
 #[derive(PartialEq)]
 struct Key {
     axioms: AllowedGraphs,
-    /// The graphs whose restrictions were looked for.
-    restricting: Option<AllowedGraphs>,
+    reads_relations: bool,
 }
 
 pub(crate) struct Known {
@@ -76,7 +75,7 @@ impl Reader<'_> {
         let (node, readable) = (self.node, &self.request.scope.graphs);
         let key = Key {
             axioms: inference.axioms.intersection(readable),
-            restricting: inference.reads_relations.then(|| readable.clone()),
+            reads_relations: inference.reads_relations,
         };
         let (is_committed, purge) = (self.request.overlay.is_none(), node.log().layout().purge);
         let earlier = node.ontologies.get(&key).filter(|_| is_committed);
@@ -86,7 +85,7 @@ impl Reader<'_> {
 
         let restricted = async {
             match inference.reads_relations {
-                true => Ok(self.names(axioms::RESTRICTED.clone()).await?.names.clone()),
+                true => Ok(self.names_in(axioms::RESTRICTED.clone(), &key.axioms).await?.names.clone()),
                 false => Ok(Default::default()),
             }
         };

@@ -25,6 +25,11 @@ pub(crate) use self::reader::Reader;
 pub(crate) use self::rewriting::{Expanded, Rewriting};
 use crate::{Answer, Confirmation, Node, QueryRequest, SnapshotChoice, Statement};
 
+const NO_AXIOMS: &str = "nothing was inferred, since no axiom was found; if the ontology is in a named graph, name that with \
+                         `axioms`, as explain=plan suggests";
+/// The most graphs that `explain` names for their unread axioms.
+const UNREAD_GRAPHS_MAX: usize = 100;
+
 /// What a request asks to be inferred.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Inference {
@@ -53,6 +58,7 @@ struct Prepared<'a> {
     request: QueryRequest,
     /// What `explain` is to say of the axioms.
     ignored: Option<Value>,
+    has_no_axioms: bool,
     _memory: [Reservation; 2],
 }
 
@@ -67,7 +73,7 @@ impl Node {
         new_sink: impl Fn() -> Result<S> + Copy,
     ) -> Result<Answer<S>> {
         loop {
-            let Prepared { reader, request, ignored, _memory } =
+            let Prepared { reader, request, ignored, has_no_axioms, _memory } =
                 match self.prepare_inference(confirmed.take(), request, inferring).await {
                     Err(Error::Conflict(_)) => continue,
                     prepared => prepared?,
@@ -79,6 +85,7 @@ impl Node {
                 if let Some((explanation, ignored)) = answer.explain.as_mut().zip(ignored) {
                     explanation["inference"] = ignored;
                 }
+                answer.warning = has_no_axioms.then_some(NO_AXIOMS);
                 return Ok(answer);
             }
         }
@@ -102,7 +109,7 @@ impl Node {
             let known = reader.ontology(inference).await?;
             let has_axioms_in_default_graph = query.dataset().is_none()
                 && (request.union_default_graph || inference.has_only_default_graph());
-            let expanded = Rewriting::new(known.clone(), has_axioms_in_default_graph)
+            let expanded = Rewriting::new(known.clone(), inference, has_axioms_in_default_graph)
                 .of_query(&reader, inferring)
                 .await?;
             let mut listed_memory = self.env().memory.empty(Pool::Query);
@@ -120,7 +127,14 @@ impl Node {
             let statement = if *order == RowOrder::Any { Statement::Unordered } else { Statement::Parsed };
             let mut request = reader.request.with_query(statement(Arc::new(query)));
             request.held_bytes += expanded.memory.bytes();
-            Ok(Prepared { reader, request, ignored, _memory: [expanded.memory, listed_memory] })
+            let has_no_axioms = known.ontology.is_empty();
+            Ok(Prepared {
+                reader,
+                request,
+                ignored,
+                has_no_axioms,
+                _memory: [expanded.memory, listed_memory],
+            })
         })
     }
 
@@ -174,8 +188,21 @@ impl Reader<'_> {
         let has_more = of_properties.len() + others.len() > axioms::LISTED_MAX;
         let ignored = of_properties.into_iter().chain(others.into_iter().map(Ignored::of_other_kind));
         let describe = |Ignored { axiom, why }| json!({ "axiom": axiom.to_string(), "why": why });
-        Ok(
-            json!({ "not_honoured": Vec::from_iter(ignored.take(axioms::LISTED_MAX).map(describe)), "has_more": has_more }),
-        )
+        Ok(json!({
+            "not_honoured": Vec::from_iter(ignored.take(axioms::LISTED_MAX).map(describe)),
+            "has_more": has_more,
+            "unread_graphs": self.unread_graphs(inference).await?,
+        }))
+    }
+
+    /// The graphs that hold axioms, and may be read, but are not among those of the axioms.
+    async fn unread_graphs(&self, inference: &Inference) -> Result<Vec<String>> {
+        let default = AllowedGraphs::new(vec![GraphRule::Default]).intersection(&self.request.scope.graphs);
+        let has_default = !inference.axioms.allows_default()
+            && !self.names_in(axioms::KINDS.clone(), &default).await?.names.is_empty();
+        let named = self.names(axioms::GRAPHS.clone()).await?;
+        let named = named.names.iter().filter(|graph| !inference.axioms.allows(*graph));
+        let graphs = has_default.then_some("default").into_iter().chain(named.map(|graph| graph.as_str()));
+        Ok(graphs.take(UNREAD_GRAPHS_MAX).map(str::to_owned).collect())
     }
 }

@@ -76,7 +76,11 @@ impl Reader<'_> {
 
     /// The IRIs that a `query` gives in all the graphs that may be read.
     pub(super) async fn names(&self, query: Arc<Query>) -> Result<Arc<Names>> {
-        let Terms { terms, memory, .. } = self.terms(query, &self.request.scope.graphs).await?;
+        self.names_in(query, &self.request.scope.graphs).await
+    }
+
+    pub(super) async fn names_in(&self, query: Arc<Query>, graphs: &AllowedGraphs) -> Result<Arc<Names>> {
+        let Terms { terms, memory, .. } = self.terms(query, graphs).await?;
         let names = terms.into_iter().filter_map(|term| NamedNode::try_from(term).ok()).collect();
         Ok(Arc::new(Names { names, _memory: Some(memory) }))
     }

@@ -4,14 +4,14 @@
 use std::sync::Arc;
 
 use hexad_infer::{Options, Rewritten};
-use hexad_model::{Error, Result};
+use hexad_model::{AllowedGraphs, Error, Result};
 use hexad_runtime::{Pool, Reservation};
 use spargebra::Query;
 use spargebra::algebra::GraphPattern;
 
-use super::Inferring;
 use super::cache::Known;
 use super::reader::{Names, Reader, reserve};
+use super::{Inference, Inferring};
 
 /// If the ontology and the request take less than this, the first rewriting needs no thread of its own.
 const INLINE_BYTES_MAX: usize = 128 << 10;
@@ -26,14 +26,16 @@ pub(crate) struct Expanded {
 #[derive(Clone)]
 pub(crate) struct Rewriting {
     known: Arc<Known>,
+    axiom_graphs: AllowedGraphs,
     has_axioms_in_default_graph: bool,
     stated_classes: Option<Arc<Names>>,
     pub used_properties: Option<Arc<Names>>,
 }
 
 impl Rewriting {
-    pub fn new(known: Arc<Known>, has_axioms_in_default_graph: bool) -> Self {
-        Self { known, has_axioms_in_default_graph, stated_classes: None, used_properties: None }
+    pub fn new(known: Arc<Known>, inference: &Inference, has_axioms_in_default_graph: bool) -> Self {
+        let axiom_graphs = inference.axioms.clone();
+        Self { known, axiom_graphs, has_axioms_in_default_graph, stated_classes: None, used_properties: None }
     }
 
     pub async fn of_query(mut self, reader: &Reader<'_>, inferring: &Arc<Inferring>) -> Result<Expanded> {
@@ -75,6 +77,7 @@ impl Rewriting {
         let (this, mut memory) = (self.clone(), env.memory.empty(Pool::Query));
         let rewrite = move || {
             let options = Options {
+                axiom_graphs: &this.axiom_graphs,
                 has_axioms_in_default_graph: this.has_axioms_in_default_graph,
                 stated_classes: this.stated_classes.as_ref().map(|it| &it.names),
                 used_properties: this.used_properties.as_ref().map(|it| &it.names),

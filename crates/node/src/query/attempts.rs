@@ -250,6 +250,7 @@ impl Query<'_> {
             commit,
             explain: explanation,
             hidden_failures,
+            warning: None,
         };
         (number, outcome.map(answer))
     }

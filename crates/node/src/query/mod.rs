@@ -77,6 +77,8 @@ pub struct Answer<S> {
     pub explain: Option<serde_json::Value>,
     /// The endpoints that have failed under a `SERVICE SILENT`. Only the queries of updates list them.
     pub hidden_failures: Vec<String>,
+    /// Why the answer may not be the one that its client means.
+    pub warning: Option<&'static str>,
 }
 
 pub(crate) struct Queries {

@@ -42,13 +42,12 @@ pub(super) async fn expand(
     changes: &mut Changes,
 ) -> Result<(Expanded, Reads)> {
     let readable = &request.rights.read;
-    let mut reads = reads_in(&inference.axioms.intersection(readable), axioms::read());
-    if inference.reads_relations {
-        reads.extend(reads_in(readable, [(axioms::RESTRICTING_PREDICATE, None)]));
-    }
+    let mut reads =
+        reads_in(&inference.axioms.intersection(readable), axioms::read(inference.reads_relations));
     let view = View::open(node, request, None, &reads, changes).await?;
     let (known, snapshot) = (view.reader().ontology(inference).await?, view.commit());
-    let mut rewriting = Rewriting::new(known, dataset.is_none() && inference.has_only_default_graph());
+    let mut rewriting =
+        Rewriting::new(known, inference, dataset.is_none() && inference.has_only_default_graph());
     let pattern = Arc::new(pattern.clone());
     let pattern = move || GraphPattern::clone(&pattern);
     let expanded = match rewriting.run(&view.reader(), pattern.clone()).await {
@@ -73,7 +72,7 @@ fn any_quad() -> GraphPattern {
 }
 
 /// The reads of each predicate, perhaps with an object, in the `graphs`.
-fn reads_in<'a>(
+pub(super) fn reads_in<'a>(
     graphs: &AllowedGraphs,
     triples: impl IntoIterator<Item = (NamedNodeRef<'a>, Option<NamedNodeRef<'a>>)>,
 ) -> Vec<Read> {

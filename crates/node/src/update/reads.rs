@@ -11,7 +11,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hexad_sparql::{has_zero_steps, operands};
+use hexad_infer::axioms;
+use hexad_sparql::{axiom_graphs, has_zero_steps, operands};
 use oxrdf::vocab::rdf;
 use spargebra::algebra::{
     AggregateExpression, Expression, GraphPattern, OrderExpression, PropertyPathExpression as Path,
@@ -243,6 +244,9 @@ impl Walk {
                     triples.extend(patterns.iter().map(|triple| (triple, graph)))
                 }
                 GraphPattern::Join { left, right } => parts.extend([(&**right, graph), (&**left, graph)]),
+                GraphPattern::Graph { name, .. } if let Some(graphs) = axiom_graphs(name) => {
+                    self.reads.extend(super::inference::reads_in(&graphs, axioms::walked()));
+                }
                 GraphPattern::Graph { name, inner } => {
                     // Otherwise its rows depend on whether the graph exists, and so on any of its triples.
                     if !needs_a_triple(inner) {

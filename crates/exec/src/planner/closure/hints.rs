@@ -246,6 +246,7 @@ impl Planner<'_> {
         match (path.closure.graph, self.default_graphs.within(self.site.scope().dataset)) {
             (Graph::Default, Some(GraphSet::Among(graphs))) => graphs.hash(&mut hasher),
             (Graph::Default, _) => self.readable.hash(&mut hasher),
+            (Graph::Axioms, _) => (&self.program.dataset.axioms, &self.readable).hash(&mut hasher),
             (Graph::Current, _) => self.current_graph.hash(&mut hasher),
             (Graph::Named(slot), _) => (role(slot), &self.readable).hash(&mut hasher),
         }
