@@ -215,7 +215,7 @@ impl<'a> Writer<'a> {
         let mut arms = vec![self.in_graph(paths)];
         // The edge of a restriction, in the leg beside this one, may end at a class that the graph does not mention.
         if zero_steps && !self.has_axioms && !self.ontology.restricted.is_empty() {
-            arms.push(self.same_class(from, to)?);
+            arms.extend([self.same_class(from, to)?, self.leg(from, way, Times::OneOrMore, to)?]);
         }
         Ok(union(arms))
     }

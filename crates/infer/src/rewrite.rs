@@ -214,21 +214,43 @@ impl Walk<'_> {
                 GraphPattern::Filter { expr: Expression::Not(Box::new(is_excluded)), inner }
             }
             Path::ZeroOrMore(inner) | Path::OneOrMore(inner) | Path::ZeroOrOne(inner) => {
-                let ([from, to], was_counted) =
-                    (Repetition::ends().map(TermPattern::from), replace(&mut self.is_counted, false));
-                let step = &self.path(&from, inner, &to)?;
-                self.is_counted = was_counted;
                 let (zero_steps, many_steps) =
                     (!matches!(path, Path::OneOrMore(_)), !matches!(path, Path::ZeroOrOne(_)));
-                let paths = Repetition { subject, object, step, zero_steps, many_steps }.to_pattern();
+                let paths = self.repeated([subject, object], inner, zero_steps, many_steps)?;
                 match (subject, object) {
-                    (TermPattern::Variable(from), TermPattern::Variable(to)) if zero_steps => {
-                        self.with_new_nodes(paths, from, to)?
+                    (TermPattern::Variable(from), TermPattern::Variable(to))
+                        if zero_steps && self.has_new_nodes(subject) =>
+                    {
+                        // Those leave only from the stored nodes.
+                        let longer = match many_steps {
+                            true => self.repeated([subject, object], inner, false, true)?,
+                            false => self.path(subject, inner, object)?,
+                        };
+                        self.with_new_nodes(union(vec![paths, longer]), from, to)?
                     }
                     _ => paths,
                 }
             }
         })
+    }
+
+    fn repeated(
+        &mut self,
+        [subject, object]: [&TermPattern; 2],
+        step: &Path,
+        zero_steps: bool,
+        many_steps: bool,
+    ) -> Result<GraphPattern> {
+        let ([from, to], was_counted) =
+            (Repetition::ends().map(TermPattern::from), replace(&mut self.is_counted, false));
+        let step = &self.path(&from, step, &to)?;
+        self.is_counted = was_counted;
+        Ok(Repetition { subject, object, step, zero_steps, many_steps }.to_pattern())
+    }
+
+    fn has_new_nodes(&self, variable: &TermPattern) -> bool {
+        let has_none = self.writer.is_only_stated(variable) && self.writer.ontology.restricted.is_empty();
+        !(self.writer.has_axioms || has_none)
     }
 
     /// In no steps, a path leads from each node of the graph to itself. A class may be one only by an inferred type, or
@@ -241,9 +263,6 @@ impl Walk<'_> {
     ) -> Result<GraphPattern> {
         let class = TermPattern::from(from.clone());
         let Ontology { classes, properties, restricted } = self.writer.ontology;
-        if self.writer.has_axioms || (self.writer.is_only_stated(&class) && restricted.is_empty()) {
-            return Ok(paths);
-        }
         let uppers =
             classes.0.items().iter().filter(|class| classes.0.directly_below(class).next().is_some());
         let uppers = BTreeSet::from_iter(uppers.chain(properties.domains.iter().map(|(domain, _)| domain)));
