@@ -127,7 +127,7 @@ impl Placement {
             && self.shards().iter().all(|shard| {
                 let mut holders: Vec<_> = shard.serving().map(|node| self.copy_of(node)).collect();
                 holders.sort_unstable();
-                holders == copies && shard.replicas.len() == copies.len()
+                holders == copies && self.builders(shard).next().is_none()
             })
     }
 }

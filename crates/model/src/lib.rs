@@ -8,6 +8,7 @@ mod commit_number;
 mod copies;
 mod epoch;
 mod error;
+mod extras;
 mod format;
 #[cfg(test)]
 mod golden;
@@ -39,6 +40,7 @@ pub use commit_number::CommitNumber;
 pub use copies::{Copies, CopyCount, CopyNumber};
 pub use epoch::{Epoch, RandomId};
 pub use error::{Cause, Error, NEW_KEY_HEADER, RECOVERY_AGE_HEADER, REFUSED_HEADER, Result};
+pub use extras::Extra;
 pub use format::{Format, Formats};
 pub use groups::Group;
 pub use history::{Fork, History};

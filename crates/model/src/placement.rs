@@ -7,8 +7,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessPolicy, BUCKETS, Bands, Bucket, Commit, Copies, Format, Hubs, Prefixes, Purge, Revoked, Timeline,
-    Tokens,
+    AccessPolicy, BUCKETS, Bands, Bucket, Commit, Copies, Extra, Format, Hubs, Prefixes, Purge, Revoked,
+    Timeline, Tokens,
 };
 
 pub type NodeId = u32;
@@ -101,7 +101,7 @@ impl Member {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replica {
     pub node: NodeId,
-    /// False while it is still being built; queries are not sent to it.
+    /// False while it is still being built, and for an [`Extra`].
     pub serving: bool,
 }
 
@@ -132,6 +132,9 @@ pub struct Placement {
     pub splitting: BTreeSet<ShardId>,
     /// How each zone's nodes are divided into whole copies of the graph.
     pub copies: Copies,
+    /// Sorted. Each is also among its shard's replicas, as one that does not serve.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub extras: Vec<Extra>,
 }
 
 impl Placement {
@@ -147,6 +150,7 @@ impl Placement {
             given_up: BTreeSet::new(),
             splitting: BTreeSet::new(),
             copies: Copies::default(),
+            extras: Vec::new(),
         }
     }
 

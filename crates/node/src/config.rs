@@ -66,6 +66,11 @@ pub struct Settings {
     pub voters_max: usize,
     /// A shard that is larger than this is split in two.
     pub shard_bytes_max: u64,
+    /// A shard gets extra replicas only if queries give its node this many milliseconds of work a second. 0 allows none.
+    pub extra_replicas_from_ms: u32,
+    /// That work is averaged over about this long. An extra replica goes when forty times as long has not needed it.
+    #[serde(with = "humantime_serde")]
+    pub demand_window: Duration,
     /// Merges write files of a 64th of their shard, and at most 256 MiB, but of at least this size.
     pub piece_bytes_min: u64,
     /// How fast one node sends files to replicas that are being built, unless its queries are waiting.
@@ -92,6 +97,13 @@ pub struct Settings {
     pub founding_delay: Duration,
 }
 
+impl Settings {
+    /// In the units of a [`Demand`](crate::Demand).
+    pub(crate) fn busy_from(&self) -> Option<f64> {
+        (self.extra_replicas_from_ms > 0).then(|| f64::from(self.extra_replicas_from_ms) * 1e3)
+    }
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Self {
@@ -106,6 +118,8 @@ impl Default for Settings {
             dead_after: Duration::from_secs(120),
             voters_max: 6,
             shard_bytes_max: 64 << 30,
+            extra_replicas_from_ms: 20,
+            demand_window: Duration::from_secs(15),
             piece_bytes_min: hexad_store::PIECE_BYTES_MIN,
             copy_bytes_per_second: 256 << 20,
             scrub_bytes_per_second: 2 << 20,

@@ -4,30 +4,45 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// What was used this long ago counts for about a third.
 const MEMORY: Duration = Duration::from_secs(60);
 
-pub(crate) struct CpuUse {
-    cores: usize,
+/// A moving average of the share of time that is spent working.
+pub(crate) struct BusyShare {
     read_at: Instant,
     used: Duration,
     share: f64,
 }
 
+impl BusyShare {
+    pub fn new() -> Self {
+        Self { read_at: Instant::now(), used: Duration::ZERO, share: 0.0 }
+    }
+
+    /// Given all the time that has been `used` until now. What was used `memory` ago counts for about a third.
+    pub fn read(&mut self, used: Duration, memory: Duration) -> f64 {
+        let elapsed = self.read_at.elapsed().as_secs_f64();
+        if elapsed >= 1.0 {
+            let share = used.saturating_sub(self.used).as_secs_f64() / elapsed;
+            self.share = share + (self.share - share) * (-elapsed / memory.as_secs_f64()).exp();
+            (self.read_at, self.used) = (Instant::now(), used);
+        }
+        self.share
+    }
+}
+
+pub(crate) struct CpuUse {
+    cores: usize,
+    busy: BusyShare,
+}
+
 impl CpuUse {
     pub fn new(cores: usize) -> Self {
-        Self { cores, read_at: Instant::now(), used: Duration::ZERO, share: 0.0 }
+        Self { cores, busy: BusyShare::new() }
     }
 
     /// Of its cores, given all the CPU time that it has `used` until now.
     pub fn percent(&mut self, used: Duration) -> u8 {
-        let elapsed = self.read_at.elapsed().as_secs_f64();
-        if elapsed >= 1.0 {
-            let share = used.saturating_sub(self.used).as_secs_f64() / elapsed / self.cores as f64;
-            self.share = share + (self.share - share) * (-elapsed / MEMORY.as_secs_f64()).exp();
-            (self.read_at, self.used) = (Instant::now(), used);
-        }
-        (self.share * 100.0) as u8
+        (self.busy.read(used, MEMORY) / self.cores as f64 * 100.0) as u8
     }
 }
 

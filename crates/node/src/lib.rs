@@ -20,6 +20,7 @@
 pub mod backup;
 mod config;
 mod cpu_use;
+mod demand;
 mod hand_over;
 mod history;
 mod hubs;
@@ -42,6 +43,7 @@ mod update;
 mod write;
 
 pub use config::{NodeConfig, Settings};
+pub use demand::Demand;
 pub use hexad_exec::{AnswerSink, Explain, Federation, StagesSoFar, TagCase};
 pub use hexad_store::Change;
 pub use hexad_store::ChangeCounts;

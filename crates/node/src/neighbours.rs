@@ -62,7 +62,7 @@ impl Wanted {
     fn by(me: NodeId, placement: &Placement) -> Self {
         let is_near = |&node: &NodeId| placement.copy_of(node) == placement.copy_of(me);
         let mut near: BTreeSet<_> =
-            placement.shards().iter().flat_map(Shard::serving).filter(is_near).collect();
+            placement.shards().iter().flat_map(|shard| placement.readable(shard)).filter(is_near).collect();
         let voters = placement.voters().map(|voter| voter.id).collect();
         // Each node begins after itself, or all would dial the same peer at the same moment.
         let on = |class, nodes: &BTreeSet<NodeId>| {

@@ -8,8 +8,8 @@ use hexad_runtime::{DiskSickness, Message, TrafficClass};
 use hexad_stored::is_default;
 use serde::{Deserialize, Serialize};
 
-use crate::Node;
 use crate::placement::StalledRepair;
+use crate::{Demand, Node};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -20,7 +20,7 @@ pub struct NodeStatus {
     /// Whether it leads the commit log.
     pub leader: bool,
     pub state: NodeState,
-    /// Whether it can vote and all its replicas are current. Its zone may be new and still lack a vote or a shard, and
+    /// Whether it can vote and all its replicas but an extra are current. Its zone may be new and still lack a vote or a shard, and
     /// its lease as a voter may have run out.
     pub is_current: bool,
     /// Whether it is in touch with the commit log and, if it is a voter, has caught up. Its replicas need not have.
@@ -91,6 +91,9 @@ pub struct ReplicaStatus {
     /// Whether all other zones are being retired, and it has since read all its files and found them intact.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_checked: bool,
+    /// How much queries ask of it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub demand: Demand,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -138,9 +141,12 @@ impl Node {
     pub fn status(&self) -> NodeStatus {
         let (log, layout, replicas) = (self.log().status(), self.log().layout(), self.replicas().statuses());
         let can_vote = !log.is_abstaining && log.is_in_touch && self.arrival.get().is_some();
-        let is_current = can_vote && self.holds_current(&layout, &replicas, |_, _| true);
+        let is_lasting = |shard: &Shard, it: &Replica| !layout.placement.is_extra(shard.id, it.node);
+        let is_current = can_vote && self.holds_current(&layout, &replicas, is_lasting);
         // All nodes may be building further copies at once, and a load balancer must not then find them all unready.
-        let is_needed = |shard: &Shard, it: &Replica| !is_for_further_copy(&layout.placement, shard, it);
+        let is_needed = |shard: &Shard, it: &Replica| {
+            is_lasting(shard, it) && !is_for_further_copy(&layout.placement, shard, it)
+        };
         let is_serving = is_current || (can_vote && self.holds_current(&layout, &replicas, is_needed));
         let me = &self.config().me;
         let voter = layout.placement.member(me.id).is_some_and(|member| member.voter);

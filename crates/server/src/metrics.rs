@@ -172,6 +172,11 @@ fn add_node(page: &mut Page, server: &Server) {
     each_replica("hexad_replica_durable_commit", "The last commit that it has synced.", &|it| {
         server.node.number_of(it.durable).0
     });
+    each_replica(
+        "hexad_replica_demand_microseconds",
+        "Its recent work for queries, in each second.",
+        &|it| it.demand.recent.into(),
+    );
     each_replica("hexad_replica_disk_bytes", "The size of its files.", &|it| it.disk_bytes);
     let runs = server.node.replicas().longest_list() as u64;
     page.gauge(

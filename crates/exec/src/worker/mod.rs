@@ -69,6 +69,8 @@ pub trait Host: Send + Sync + 'static {
     fn dictionary(&self, shard: ShardId, at: Commit) -> BoxFuture<'_, Result<Snapshot>> {
         self.snapshot(shard, at)
     }
+    /// Hears of the whole morsels that a task on `shard` has taken.
+    fn note_work(&self, _shard: ShardId, _cpu_time: std::time::Duration) {}
     /// Whether [`Host::snapshot`] would not have to wait.
     fn has_applied(&self, _shard: ShardId, _commit: Commit) -> bool {
         true

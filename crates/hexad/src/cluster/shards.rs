@@ -15,6 +15,15 @@ struct Shard {
     copies: Vec<ShardInCopy>,
     building: Vec<NodeId>,
     splitting: bool,
+    #[serde(default)]
+    extras: Vec<Extra>,
+}
+
+#[derive(Deserialize)]
+struct Extra {
+    node: NodeId,
+    share: f64,
+    ready: bool,
 }
 
 /// The nodes, of any zone, that serve a shard for the copies of one number.
@@ -35,7 +44,12 @@ pub async fn list(endpoint: &Endpoint) -> Result<()> {
             1 => format!("on nodes {serving:?}"),
             _ => format!("copy {copy} on {serving:?}"),
         });
-        writeln!(std::io::stdout(), "{} {}{doing}", shard.shard, Vec::from_iter(holders).join(", "))?;
+        let extras = shard.extras.iter().map(|Extra { node, share, ready }| match ready {
+            true => format!("extra on {node} for {:.0}%", share * 100.0),
+            false => format!("extra being built on {node}"),
+        });
+        let holders = Vec::from_iter(holders.chain(extras)).join(", ");
+        writeln!(std::io::stdout(), "{} {holders}{doing}", shard.shard)?;
     }
     Ok(())
 }

@@ -256,5 +256,6 @@ fn with_vote(placement: &Placement, node: NodeId, voter: bool) -> Placement {
     changed.given_up.clone_from(&placement.given_up);
     changed.splitting.clone_from(&placement.splitting);
     changed.copies.clone_from(&placement.copies);
+    changed.extras.clone_from(&placement.extras);
     changed
 }

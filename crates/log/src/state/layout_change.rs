@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hexad_model::{
-    AccessPolicy, Bands, Commit, CommitNumber, Copies, Format, Hub, Hubs, Id, Layout, Member, NodeId,
+    AccessPolicy, Bands, Commit, CommitNumber, Copies, Extra, Format, Hub, Hubs, Id, Layout, Member, NodeId,
     Placement, Prefixes, Purge, Revoked, Shard, ShardId, Timeline, Token, TokenId,
 };
 use hexad_stored::is_default;
@@ -63,6 +63,9 @@ struct PlacementChange {
     splitting: BTreeSet<ShardId>,
     /// Set only if they have changed.
     copies: Option<Copies>,
+    /// Likewise.
+    #[serde(default, skip_serializing_if = "is_default")]
+    extras: Option<Vec<Extra>>,
 }
 
 impl LayoutChange {
@@ -155,6 +158,7 @@ impl LayoutChange {
             given_up: new.given_up.clone(),
             splitting: new.splitting.clone(),
             copies: (new.copies != old.copies).then(|| new.copies.clone()),
+            extras: (new.extras != old.extras).then(|| new.extras.clone()),
         };
         self.retired.extend(&change.departed);
         let awaits_second_zone = self.awaits_second_zone && new.is_one_zone();
@@ -212,6 +216,7 @@ impl PlacementChange {
         placement.given_up = self.given_up.clone();
         placement.splitting = self.splitting.clone();
         placement.copies = self.copies.as_ref().unwrap_or(&old.copies).clone();
+        placement.extras = self.extras.as_ref().unwrap_or(&old.extras).clone();
         placement
     }
 }

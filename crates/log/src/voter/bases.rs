@@ -88,9 +88,9 @@ impl Bases {
         let placement = &state.layout.placement;
         let mut abandoned = placement.given_up.clone();
         for shard in placement.shards() {
-            for builder in shard.replicas.iter().filter(|replica| !replica.serving) {
+            for builder in placement.builders(shard) {
                 abandoned.extend(
-                    shard.serving().filter(|&it| placement.copy_of(it) == placement.copy_of(builder.node)),
+                    shard.serving().filter(|&it| placement.copy_of(it) == placement.copy_of(builder)),
                 );
             }
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use hexad_log::{ClearRoom, Outcome, Record};
-use hexad_model::{Commit, Error, NodeId, Placement, Result};
+use hexad_model::{Commit, Error, Format, NodeId, Placement, Result};
 use hexad_runtime::{Message, TrafficClass};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -114,6 +114,7 @@ pub(crate) async fn control(node: Arc<Node>) {
             shard_bytes_max: node.settings().shard_bytes_max,
             has_bands: !layout.bands.is_empty(),
             splits_from: layout.allows_splits().then_some(layout.version),
+            busy_from: node.settings().busy_from().filter(|_| layout.format >= Format::V17),
         };
 
         tell_those_due_a_vote(&node, &review, layout.version, &layout.placement);

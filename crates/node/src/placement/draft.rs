@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hexad_model::{Copies, CopyNumber, Member, NodeId, Placement, Replica, Shard, ShardId};
+use hexad_model::{Copies, CopyNumber, Extra, Member, NodeId, Placement, Replica, Shard, ShardId};
 
 /// With copies in three zones, one can fail and a write is still stored in two. Any further zone can be spared.
 pub const ZONES_WANTED: usize = 3;
@@ -10,35 +10,55 @@ pub const ZONES_WANTED: usize = 3;
 #[derive(Debug, Clone)]
 pub struct Draft {
     pub members: BTreeMap<NodeId, Member>,
+    /// Without the `extras`.
     pub shards: BTreeMap<ShardId, Vec<Replica>>,
     pub draining: BTreeSet<NodeId>,
     pub given_up: BTreeSet<NodeId>,
     pub splitting: BTreeSet<ShardId>,
     pub copies: Copies,
+    pub extras: Vec<Extra>,
 }
 
 impl Draft {
     pub fn of(placement: &Placement) -> Self {
+        let without_extras = |shard: &Shard| {
+            let replicas = shard.replicas.iter().filter(|it| !placement.is_extra(shard.id, it.node));
+            (shard.id, replicas.copied().collect())
+        };
         Self {
             members: placement.members().iter().map(|member| (member.id, member.clone())).collect(),
-            shards: placement.shards().iter().map(|shard| (shard.id, shard.replicas.clone())).collect(),
+            shards: placement.shards().iter().map(without_extras).collect(),
             draining: placement.draining.clone(),
             given_up: placement.given_up.clone(),
             splitting: placement.splitting.clone(),
             copies: placement.copies.clone(),
+            extras: placement.extras.clone(),
         }
     }
 
     pub fn finish(mut self) -> Placement {
         self.copies.retain(|node| self.members.contains_key(&node));
         self.given_up.retain(|node| self.members.contains_key(node));
+        let mut extras = std::mem::take(&mut self.extras);
+        extras.retain(|extra| self.can_have(extra));
+        extras.sort_unstable();
+        extras.iter().for_each(|extra| self.start_building(extra.shard, extra.node));
         let shards = self.shards.into_iter().map(|(id, replicas)| Shard { id, replicas }).collect();
         let mut placement = Placement::new(self.members.into_values().collect(), shards);
         placement.draining = self.draining;
         placement.given_up = self.given_up;
         placement.splitting = self.splitting;
         placement.copies = self.copies;
+        placement.extras = extras;
         placement
+    }
+
+    /// An extra ends when its shard splits, its node leaves, or it is to serve.
+    pub fn can_have(&self, &Extra { shard, node, .. }: &Extra) -> bool {
+        self.shards.get(&shard).is_some_and(|replicas| replicas.iter().all(|it| it.node != node))
+            && !self.splitting.contains(&shard)
+            && self.members.contains_key(&node)
+            && !self.draining.contains(&node)
     }
 
     pub fn zone_of(&self, node: NodeId) -> &str {

@@ -122,11 +122,7 @@ impl PlacementOrder {
     fn obstacle(&self, placement: &Placement) -> Option<String> {
         let Self::Split(id) = self else { return None };
         let shard = placement.shards().iter().find(|shard| shard.id == *id)?;
-        shard
-            .replicas
-            .iter()
-            .any(|replica| !replica.serving)
-            .then(|| format!("shard {id} is still being moved"))
+        placement.builders(shard).next().map(|_| format!("shard {id} is still being moved"))
     }
 
     pub(super) fn applied_to(&self, placement: &Placement) -> Result<Placement> {

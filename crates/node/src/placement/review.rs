@@ -7,6 +7,7 @@
 
 mod copies;
 mod crowding;
+mod extras;
 mod parts;
 mod stalls;
 mod votes;
@@ -58,6 +59,8 @@ pub struct Review<'a> {
     pub has_bands: bool,
     /// The commit that halves must have applied to take over. `None` while a hub spreads or a load is open.
     pub splits_from: Option<Commit>,
+    /// The least demand on a node for which its shards get extra replicas. `None` if there are to be none.
+    pub busy_from: Option<f64>,
 }
 
 impl Review<'_> {
@@ -87,6 +90,9 @@ impl Review<'_> {
         // No load or backup opens during a split, so they get the time until the next review.
         if have_splits_ended {
             draft.splitting.clear();
+        }
+        for copy in &copies {
+            self.spread_work(&mut draft, copy);
         }
         self.remove_drained(&mut draft, placement);
         Some(draft.finish()).filter(|next| next != placement)
@@ -358,6 +364,15 @@ impl Review<'_> {
                 }
             };
             if !is_due {
+                continue;
+            }
+            // An extra has nothing to copy.
+            let has_extra = |&node: &NodeId| {
+                draft.extras.iter().any(|it| (it.shard, it.node) == (shard, node))
+                    && self.sound_replica(node, shard).is_some()
+            };
+            if let Some(position) = idle.iter().position(has_extra) {
+                draft.start_building(shard, idle.remove(position));
                 continue;
             }
             // A node that is far fuller than its neighbours waits for one of them, rather than take yet more.

@@ -35,6 +35,7 @@ use self::ahead::beside;
 use self::attempts::{Plan, Query};
 use self::routing::{Route, Router};
 pub use self::scope::{ReadScope, SnapshotChoice};
+use crate::demand::READ_COST;
 use crate::{Node, Replicas, Settings, Statement};
 
 /// On a busy node a query waits for others to share the confirmation of its snapshot, which saves most of the log's
@@ -98,11 +99,17 @@ struct NodeHost {
 
 impl Host for NodeHost {
     fn snapshot(&self, shard: ShardId, at: Commit) -> BoxFuture<'_, Result<Snapshot>> {
+        self.note_work(shard, READ_COST);
         Box::pin(self.replicas.snapshot(shard, at))
     }
 
     fn dictionary(&self, shard: ShardId, at: Commit) -> BoxFuture<'_, Result<Snapshot>> {
+        self.note_work(shard, READ_COST);
         Box::pin(self.replicas.dictionary(shard, at))
+    }
+
+    fn note_work(&self, shard: ShardId, cpu_time: Duration) {
+        self.replicas.note_work(shard, cpu_time);
     }
 
     fn has_applied(&self, shard: ShardId, commit: Commit) -> bool {

@@ -5,6 +5,8 @@
 //! there is down, slow or not yet built. Other things being equal, it then stays in its zone. While connections are slow
 //! to open, each stage in another copy may wait for one, so a replica that is only late is not left.
 //!
+//! Where the copy has [extra replicas](hexad_model::Extra) of a busy shard, each query draws one by their shares.
+//!
 //! In a large cluster of small machines, it also goes round the leader of the commit log, for which every query waits.
 //!
 //! Once a node has let a query down, the query leaves that node's zone altogether: the zone may be cut off, and a
@@ -154,10 +156,11 @@ impl<'a> Router<'a> {
                     && placement.copy_of(node) == Some(copy)
                     && copy.0 == self.own_zone
             };
-            shard
-                .serving()
-                .find(is_plainly_best)
-                .or_else(|| shard.serving().min_by_key(|&node| rank(node, copy)))
+            let drawn = self.draw_extra(placement, shard, copy);
+            let plainly_best = drawn.into_iter().chain(shard.serving()).find(is_plainly_best);
+            plainly_best.or_else(|| {
+                drawn.into_iter().chain(placement.readable(shard)).min_by_key(|&it| rank(it, copy))
+            })
         };
 
         let least_busy =
@@ -171,6 +174,17 @@ impl<'a> Router<'a> {
         Ok(Route { backlog: backlogs.max().unwrap_or_default(), replicas })
     }
 
+    /// The extra replica in `copy` whose share this query falls into, if any.
+    fn draw_extra(&self, placement: &Placement, shard: &Shard, copy: (&str, CopyNumber)) -> Option<NodeId> {
+        let mut extras = placement.extras_of(shard.id).filter(|it| placement.copy_of(it.node) == Some(copy));
+        let mut lot = (self.lot.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32) as i64 % 1000;
+        let drawn = extras.find(|extra| {
+            lot -= i64::from(extra.per_mille);
+            lot < 0
+        });
+        drawn.filter(|extra| extra.is_ready).map(|extra| extra.node)
+    }
+
     /// If this node is backed up, gives a shard whose replicas stand for their copies, and has them pinged. Most
     /// work is spread over all shards, so one node's queue says how busy its copy is.
     fn sample_of_each_copy<'p>(
@@ -179,7 +193,7 @@ impl<'a> Router<'a> {
         troubled: &FxHashMap<NodeId, Condition>,
     ) -> Option<&'p Shard> {
         troubled.get(&self.me).filter(|own| !own.latency.is_zero())?;
-        let shard = placement.shards_of(self.me).next()?;
+        let shard = placement.shards_of(self.me).find(|shard| !placement.is_extra(shard.id, self.me))?;
         shard.serving().filter(|&node| node != self.me).for_each(|node| self.peers.check(node));
         Some(shard)
     }

@@ -129,9 +129,8 @@ fn allotted_lender(placement: &Placement, shard: ShardId, borrower: NodeId) -> O
 fn copies_by_neighbours(placement: &Placement, lender: NodeId, borrower: NodeId) -> usize {
     let is_neighbour =
         |node: NodeId| node != borrower && placement.zone_of(node) == placement.zone_of(lender);
-    let replicas = placement.shards().iter().map(|shard| &shard.replicas);
-    let served = replicas.filter(|replicas| replicas.iter().any(|it| it.node == lender && it.serving));
-    served.flatten().filter(|it| !it.serving && is_neighbour(it.node)).count()
+    let served = placement.shards().iter().filter(|shard| shard.serving().any(|node| node == lender));
+    served.flat_map(|shard| placement.builders(shard)).filter(|&node| is_neighbour(node)).count()
 }
 
 /// Fills `folder`, under its unfinished name, from `lender`, and returns the commit that it then holds.

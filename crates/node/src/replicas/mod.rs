@@ -45,7 +45,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use hexad_log::Log;
-use hexad_model::{Cause, Commit, Error, Id, Result, ShardId};
+use hexad_model::{Cause, Commit, Error, Format, Id, Result, ShardId};
 use hexad_runtime::{Env, Task};
 use hexad_scheduler::{Peers, Scheduler};
 use hexad_store::{Cache, PIECES_SINCE, ShardStore, Snapshot};
@@ -211,11 +211,14 @@ impl Replicas {
         store.snapshot(at).map_err(|error| self.0.cannot_serve(shard, error))
     }
 
+    /// Counts towards the demand on the replica of `shard`.
+    pub(crate) fn note_work(&self, shard: ShardId, work: Duration) {
+        self.0.held.read().get(&shard).inspect(|held| held.replica.demand.add(work));
+    }
+
     /// How many runs loads may now leave in a list, if that is more than usual.
     pub(crate) fn allowed_runs(&self) -> usize {
-        // Merges aim at that number. A slow machine may pass it by far, rather than hold up every loader.
-        let aim = self.0.unread_runs_max();
-        if self.0.is_unread() { aim + aim.saturating_sub(RUNS_WITHOUT_SLACK) } else { 0 }
+        if self.0.is_unread() { self.0.runs_max() } else { 0 }
     }
 
     /// The newest snapshot of the shard that this node has, which is no older than `at_least`.
@@ -364,7 +367,9 @@ impl Replicas {
     /// Every replica on this node, including halves of splits and those that it has given up but still keeps.
     pub(crate) fn statuses(&self) -> Vec<ReplicaStatus> {
         let standing = self.0.log.standing();
-        self.0.held.read().values().map(|held| held.replica.status(&standing)).collect()
+        let window =
+            Some(self.0.settings.demand_window).filter(|_| self.0.log.layout().format >= Format::V17);
+        self.0.held.read().values().map(|held| held.replica.status(&standing, window)).collect()
     }
 }
 
@@ -375,6 +380,12 @@ impl Shared {
             *queried_at = Some(Instant::now());
         }
         queried_at.is_none_or(|at| at.elapsed() > UNREAD_AFTER)
+    }
+
+    /// Merges aim at [`Shared::unread_runs_max`]. A slow machine may pass that by far, rather than fall behind.
+    fn runs_max(&self) -> usize {
+        let aim = self.unread_runs_max();
+        aim + aim.saturating_sub(RUNS_WITHOUT_SLACK)
     }
 
     fn unread_runs_max(&self) -> usize {

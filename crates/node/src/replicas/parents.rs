@@ -50,7 +50,8 @@ pub(super) async fn derive_again(
         is_fit.then_some((at, parent.shard))
     };
     let standing = shared.log.standing();
-    let own = shared.held.read().values().filter_map(|held| cut_for(&held.replica.status(&standing))).max();
+    let own =
+        shared.held.read().values().filter_map(|held| cut_for(&held.replica.status(&standing, None))).max();
     if let Some((at, whole)) = own {
         let _turn = shared.builds.acquire().await;
         return Some(split::derive_at(shared, replica, whole, folder, at, layout).await);

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use super::Shared;
 use super::purging::OwedCopies;
+use crate::demand::DemandMeter;
 use crate::{ReplicaState, ReplicaStatus};
 
 /// A replica that has been behind its feed for longer than this is no longer current.
@@ -81,6 +82,7 @@ pub(super) struct Replica {
     /// may be that very copy.
     pub erases_through: AtomicU64,
     pub owed_copies: OwedCopies,
+    pub demand: DemandMeter,
     /// The first commit that a reader has had to wait for since the replica last caught up, and since when.
     awaited: Mutex<Option<(Commit, Instant)>>,
     /// Keeps the log from being trimmed, from the start of a rebuild until the replica is current.
@@ -126,6 +128,7 @@ impl Replica {
             refused_erasure: AtomicU64::new(0),
             erases_through: AtomicU64::new(0),
             owed_copies: OwedCopies::default(),
+            demand: DemandMeter::new(),
             awaited: Mutex::default(),
             pin: Mutex::default(),
             cut_short_copy: Mutex::default(),
@@ -348,7 +351,7 @@ impl Replica {
         }
     }
 
-    pub fn status(&self, standing: &Standing) -> ReplicaStatus {
+    pub fn status(&self, standing: &Standing, demand_window: Option<Duration>) -> ReplicaStatus {
         let store = self.store();
         let of_store = |read: fn(&ShardStore) -> u64| store.as_deref().map_or(0, read);
         let is_checked = self.view.borrow().is_checked;
@@ -366,6 +369,7 @@ impl Replica {
             disk_bytes: of_store(ShardStore::disk_bytes),
             problem: self.problem(),
             is_checked,
+            demand: demand_window.map(|window| self.demand.read(window)).unwrap_or_default(),
         }
     }
 }

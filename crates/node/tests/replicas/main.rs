@@ -12,6 +12,7 @@ mod behind;
 mod clears;
 mod confined;
 mod damage;
+mod extras;
 mod failover;
 mod fetch_faults;
 mod full_disks;

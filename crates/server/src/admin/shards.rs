@@ -29,10 +29,9 @@ async fn shards(
 ) -> Result<Response, Problem> {
     let placement = server.confirmed_layout().await?.placement.clone();
     let describe = |shard: &Shard| {
-        let nodes = |serving: bool| -> Vec<NodeId> {
-            let replicas = shard.replicas.iter().filter(|replica| replica.serving == serving);
-            replicas.map(|replica| replica.node).collect()
-        };
+        let extras = placement.extras_of(shard.id).map(
+            |it| json!({ "node": it.node, "share": f64::from(it.per_mille) / 1e3, "ready": it.is_ready }),
+        );
         let mut copies: BTreeMap<_, Vec<NodeId>> = BTreeMap::new();
         shard
             .serving()
@@ -41,9 +40,10 @@ async fn shards(
             copies.into_iter().map(|(number, nodes)| json!({ "copy": number + 1, "serving": nodes }));
         json!({
             "shard": shard.id.to_string(),
-            "serving": nodes(true),
+            "serving": Vec::from_iter(shard.serving()),
             "copies": Vec::from_iter(copies),
-            "building": nodes(false),
+            "building": Vec::from_iter(placement.builders(shard)),
+        "extras": Vec::from_iter(extras),
             "splitting": placement.splitting.contains(&shard.id),
         })
     };
@@ -63,12 +63,12 @@ async fn set_copies(
     if count == CopyCount::Auto || placement.has_wanted_copies() {
         return Ok((StatusCode::NO_CONTENT, String::new()));
     }
-    let replicas = || placement.shards().iter().flat_map(|shard| &shard.replicas);
-    let waits = match replicas().filter(|replica| !replica.serving).count() {
+    let serving = placement.shards().iter().flat_map(Shard::serving).count();
+    let waits = match placement.shards().iter().flat_map(|shard| placement.builders(shard)).count() {
         0 => "no replica is being built. One is built only on a node of its copy that is ready and has room, and given up \
               only once the others are sound; see `hexad cluster status`\n"
             .to_owned(),
-        building => format!("{building} replicas are being built, and {} serve\n", replicas().count() - building),
+        building => format!("{building} replicas are being built, and {serving} serve\n"),
     };
     Ok((StatusCode::ACCEPTED, waits))
 }

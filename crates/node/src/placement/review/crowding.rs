@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use hexad_model::{NodeId, ShardId};
 
 use super::{Draft, Review};
+use crate::ReplicaStatus;
 
 /// A node is crowded if its replicas take more than this share of the room that it has for them. A split still fits then.
 const CROWDED_SHARE: f64 = 0.65;
@@ -72,6 +73,10 @@ impl Review<'_> {
     /// The share of its room that the replicas of `node` would take, with `added_bytes`.
     fn fill(&self, draft: &Draft, holdings: &Holdings, node: NodeId, added_bytes: u64) -> f64 {
         let held_bytes: u64 = holdings[&node].iter().filter_map(|&shard| self.size_bytes(draft, shard)).sum();
-        (held_bytes + added_bytes) as f64 / held_bytes.saturating_add(self.room(node)).max(1) as f64
+        // An extra gives its room back, and nothing is split or moved for its sake.
+        let is_passing = |it: &&ReplicaStatus| !holdings[&node].iter().any(|held| held.overlaps(it.shard));
+        let passing = self.status(node).into_iter().flat_map(|status| &status.replicas).filter(is_passing);
+        let room = self.room(node).saturating_add(passing.map(|it| it.disk_bytes).sum());
+        (held_bytes + added_bytes) as f64 / held_bytes.saturating_add(room).max(1) as f64
     }
 }

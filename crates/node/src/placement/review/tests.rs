@@ -1,4 +1,5 @@
 mod copies;
+mod extras;
 mod orders;
 mod room;
 
@@ -22,6 +23,9 @@ struct Model {
     has_had_copies: bool,
     /// Whether the zones' stores have synced all that a drained node held.
     has_synced: bool,
+    /// What each copy asks of each shard, by its position, lately and for long.
+    demands: Vec<[u32; 2]>,
+    disk_bytes: u64,
 }
 
 const SHARD_BYTES_MAX: u64 = 1 << 20;
@@ -47,6 +51,8 @@ impl Model {
             has_bands: false,
             has_had_copies: false,
             has_synced: true,
+            demands: Vec::new(),
+            disk_bytes: u64::MAX,
         }
     }
 
@@ -63,6 +69,8 @@ impl Model {
             if self.dead.contains(&id) {
                 return (id, Observation::Dead);
             }
+            shards.extend(self.placement.extras.iter().filter(|it| it.node == id).map(|it| it.shard));
+            let free_bytes = self.disk_bytes - buckets(&shards) as u64 * self.bytes_per_bucket;
             let splitting = self.placement.splitting.iter().filter(|shard| shards.contains(shard));
             let halves: Vec<ShardId> = splitting.flat_map(|shard| shard.halves().unwrap()).collect();
             shards.extend(halves);
@@ -76,6 +84,7 @@ impl Model {
                 disk_bytes: buckets(&[shard]) as u64 * self.bytes_per_bucket,
                 problem: None,
                 is_checked: true,
+                demand: self.demand(shard, id),
             });
             let status = NodeStatus {
                 id,
@@ -87,7 +96,7 @@ impl Model {
                 can_vote: true,
                 commit: 0,
                 layout_version: 0,
-                free_bytes: if self.full.contains(&id) { 0 } else { u64::MAX },
+                free_bytes: if self.full.contains(&id) { 0 } else { free_bytes },
                 disk_sickness: None,
                 has_kept_failing: false,
                 log_problem: None,
@@ -115,6 +124,7 @@ impl Model {
             shard_bytes_max: self.shard_bytes_max,
             has_bands: self.has_bands,
             splits_from: Some(0),
+            busy_from: Some(100.0),
         };
         // As in the controller, both steps are taken on the same observations.
         let moved = review.next_replicas(&self.placement);

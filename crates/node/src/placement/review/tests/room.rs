@@ -32,6 +32,7 @@ fn repair_among_busy(
         shard_bytes_max: u64::MAX,
         has_bands: false,
         splits_from: Some(0),
+        busy_from: None,
     };
     let next = review.next_replicas(&model.placement).unwrap_or(model.placement.clone());
     let replicas = next.shards().iter().flat_map(|shard| &shard.replicas);

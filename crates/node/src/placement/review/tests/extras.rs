@@ -1,0 +1,112 @@
+//! Extra replicas for busy shards.
+
+use hexad_model::Extra;
+
+use super::*;
+use crate::Demand;
+
+impl Model {
+    /// The part of its copy's demand for `shard` that reaches `node`.
+    pub(super) fn demand(&self, shard: ShardId, node: NodeId) -> Demand {
+        let placement = &self.placement;
+        let is_near = |it: &&Extra| it.is_ready && placement.copy_of(it.node) == placement.copy_of(node);
+        let mut extras = placement.extras_of(shard).filter(is_near);
+        let per_mille = match placement.is_extra(shard, node) {
+            true => extras.find(|it| it.node == node).map_or(0, |it| it.per_mille),
+            false => 1000 - extras.map(|it| it.per_mille).sum::<u16>(),
+        };
+        let whole = self.demands.get(placement.index_of(shard.start)).copied().unwrap_or_default();
+        let [recent, lasting] = whole.map(|it| it / 1000 * u32::from(per_mille));
+        Demand { recent, lasting: Some(lasting) }
+    }
+
+    fn ask(&mut self, demands: impl IntoIterator<Item = u32>) {
+        self.demands = demands.into_iter().map(|it| [it * 1000; 2]).collect();
+        self.settle();
+    }
+
+    fn busiest_over_mean(&self) -> f64 {
+        let work = |it: &Member| -> f64 {
+            self.placement.shards_of(it.id).map(|shard| f64::from(self.demand(shard.id, it.id).recent)).sum()
+        };
+        let all = Vec::from_iter(self.placement.members().iter().map(work));
+        all.iter().copied().fold(0.0, f64::max) * all.len() as f64 / all.iter().sum::<f64>()
+    }
+}
+
+/// A band of three shards in twenty has four times the demand of the others.
+fn banded() -> impl Iterator<Item = u32> {
+    (0..20).map(|shard| if shard < 3 { 40 } else { 10 })
+}
+
+#[test]
+fn a_busy_band_gets_extras_and_gives_them_back_once_it_has_long_been_calm() {
+    let mut model = Model::new(&[20, 20, 20], None);
+    let founding = model.placement.clone();
+    model.ask([12, 8].repeat(10));
+    assert_eq!(model.placement, founding);
+    model.ask(banded());
+    assert!(model.busiest_over_mean() <= 1.3, "{}", model.busiest_over_mean());
+    assert!(model.placement.extras.len() <= 3 * 9 && model.placement.has_wanted_copies());
+
+    let spread = model.placement.clone();
+    model.demands.iter_mut().for_each(|[recent, _]| *recent = 0);
+    assert!(!model.step(), "a pause costs no copy: {spread:?}");
+    model.ask([10; 20]);
+    assert_eq!(model.placement, founding);
+}
+
+#[test]
+fn one_popular_key_is_served_by_most_nodes() {
+    let mut model = Model::new(&[12, 12, 12], None);
+    model.ask([0, 0, 1200]);
+    assert!(model.busiest_over_mean() <= 1.3, "{}", model.busiest_over_mean());
+}
+
+#[test]
+fn an_extra_takes_the_place_of_a_dead_replica() {
+    let mut model = Model::new(&[20, 20, 20], None);
+    model.ask(banded());
+    let (before, shard) = (model.placement.clone(), model.placement.shards()[1].clone());
+    model.dead.insert(shard.replicas[0].node);
+    model.settle();
+    let heirs =
+        Vec::from_iter(model.placement.shards()[1].serving().filter(|&it| before.is_extra(shard.id, it)));
+    assert_eq!(heirs.len(), 1);
+}
+
+#[test]
+fn extras_leave_room_for_repairs_and_go_when_the_data_grows() {
+    // A node has room for its own shard and one more.
+    let mut model = Model { disk_bytes: 205 * 3, ..Model::new(&[20, 20, 20], None) };
+    model.ask([2000]);
+    assert_eq!(model.placement.extras.len(), 3 * 15);
+    model.disk_bytes = 205 * 2 + 20;
+    model.settle();
+    assert_eq!(model.placement.extras, []);
+}
+
+#[test]
+fn a_shard_that_splits_loses_its_extras() {
+    let mut model = Model::new(&[20, 20, 20], None);
+    model.ask(banded());
+    let shard = model.placement.shards()[0].id;
+    let next = crate::PlacementOrder::Split(shard).applied_to(&model.placement).unwrap();
+    assert_eq!((next.extras_of(shard).count(), next.shards()[0].replicas.len()), (0, 3));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+    #[test]
+    fn any_skew_comes_to_rest_without_a_busy_node(
+        phases in proptest::collection::vec(proptest::collection::vec(0..12u32, 16), 1..3),
+    ) {
+        let mut model = Model::new(&[16], None);
+        for (number, phase) in phases.iter().enumerate() {
+            model.ask(phase.iter().map(|it| 5 + it.pow(3)));
+            let hosts = BTreeSet::from_iter(model.placement.extras.iter().map(|it| it.node));
+            prop_assert_eq!(hosts.len(), model.placement.extras.len());
+            prop_assert!(model.busiest_over_mean() < 1.7, "{} in phase {number}", model.busiest_over_mean());
+        }
+    }
+}
