@@ -6,18 +6,21 @@
 //! It is queries that suffer from many runs. So a node that no query reads takes hundreds more, and merges them afterwards.
 //! Otherwise the last of many loaders would wait until one core had merged nearly the whole shard.
 //!
+//! One slow replica holds up nobody while two other zones keep up. It takes further runs as far as its memory allows, and then
+//! falls behind its feed until it has merged them.
+//!
 //! Loads that ask at the same moment would all pass. So where the open loads could together use up a node's files, they
 //! commit in turns, each when the one before it has been adopted.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use hexad_log::Staged;
-use hexad_model::{Commit, NodeId, Order, ShardId};
-use hexad_runtime::{Disk, Message, TrafficClass};
+use hexad_model::{Commit, NodeId, Order, Placement, Shard, ShardId};
+use hexad_runtime::{Disk, Env, Message, Network, TrafficClass};
 use hexad_store::ShardStore;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, MutexGuard};
@@ -115,21 +118,43 @@ pub(super) async fn admit_terms(node: &Node, staged: &[Staged]) -> Result<(), St
 /// Fails if a holder of the files should take none yet, and otherwise says whether any is short of open files.
 async fn ask_holders(node: &Node, staged: &[Staged], after: Commit) -> Result<bool, String> {
     let placement = &node.log().layout().placement;
-    // A further copy that is slow holds nobody up.
-    let sets_pace =
-        |&holder: &NodeId| placement.member(holder).is_some() && placement.copies.number_of(holder) == 0;
-    let holders: BTreeSet<NodeId> =
-        staged.iter().flat_map(|it| it.holders.iter().copied()).filter(sets_pace).collect();
-    let ask = async |holder| {
-        let call = node.env().net.call(holder, AskBacklog { after });
-        Some((holder, timeout(ANSWER_TIMEOUT, call).await.ok()?.ok()?))
+    // A further copy or an extra replica that is slow holds nobody up.
+    let pacers = |staged: &Staged| {
+        let sets_pace = |&holder: &NodeId| {
+            placement.member(holder).is_some()
+                && placement.copies.number_of(holder) == 0
+                && !placement.is_extra(staged.shard, holder)
+        };
+        Vec::from_iter(staged.holders.iter().copied().filter(sets_pace))
     };
-    let mut needs_turn = false;
-    for (holder, backlog) in join_all(holders.into_iter().map(ask)).await.into_iter().flatten() {
-        if let Some(shard) = backlog.busy.iter().find(|&&shard| staged.iter().any(|it| it.shard == shard)) {
+    let backlogs = ask(&node.env().net, staged.iter().flat_map(pacers).collect(), after).await;
+    for staged in staged {
+        let shard = staged.shard;
+        let is_spare = do_two_zones_keep_up(placement, shard, &backlogs);
+        let holds_up = |it: &Backlog| it.busy.contains(&shard) && (it.are_files_scarce || !is_spare);
+        if let Some(holder) = pacers(staged).into_iter().find(|it| backlogs.get(it).is_some_and(holds_up)) {
             return Err(format!("node {holder} is merging what earlier loads added to shard {shard}"));
         }
-        needs_turn |= backlog.are_files_scarce;
     }
-    Ok(needs_turn)
+    Ok(backlogs.values().any(|backlog| backlog.are_files_scarce))
+}
+
+/// Whether this node's replica of `shard` may fall behind. Peers that say so will not, so a shard never stops altogether.
+pub(crate) async fn do_peers_keep_up(env: &Env, placement: &Placement, shard: ShardId) -> bool {
+    let serving = placement.shard(shard).into_iter().flat_map(Shard::serving);
+    let backlogs = ask(&env.net, serving.filter(|&node| node != env.node).collect(), 0).await;
+    do_two_zones_keep_up(placement, shard, &backlogs)
+}
+
+fn do_two_zones_keep_up(placement: &Placement, shard: ShardId, backlogs: &BTreeMap<NodeId, Backlog>) -> bool {
+    let keeps_up = |node: &NodeId| backlogs.get(node).is_some_and(|it| !it.busy.contains(&shard));
+    placement.count_zones(placement.shard(shard).into_iter().flat_map(Shard::serving).filter(keeps_up)) >= 2
+}
+
+/// The backlogs of those of `nodes` that answer.
+async fn ask(net: &Network, nodes: BTreeSet<NodeId>, after: Commit) -> BTreeMap<NodeId, Backlog> {
+    let ask = async |node| {
+        Some((node, timeout(ANSWER_TIMEOUT, net.call(node, AskBacklog { after })).await.ok()?.ok()?))
+    };
+    join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().collect()
 }

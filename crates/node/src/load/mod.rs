@@ -35,7 +35,9 @@ mod turns;
 mod writing;
 
 pub(crate) use self::staging::FOLDER as STAGING_FOLDER;
-pub(crate) use backlog::{CommitTurn, admit as admit_commit, are_files_scarce, report_backlog};
+pub(crate) use backlog::{
+    CommitTurn, admit as admit_commit, are_files_scarce, do_peers_keep_up, report_backlog,
+};
 pub use bands::SetBands;
 pub use calls::{
     ADDRESSEE_HEADER, Audience, Call, CountQuads, GetAudience, GetDeadAfter, GetHistory, GetIntroducer,

@@ -18,6 +18,8 @@ const INLINE_ENTRIES_MAX: usize = 256;
 /// Writers do not wait for one replica alone. So one that is this many runs behind with merging stops applying
 /// commits, and queries go to the others until it has caught up.
 const BACKLOG_RUNS_MAX: usize = 72;
+/// Nor do loads, and it takes at least this many of their runs before it stops.
+const LOADED_RUNS_SLOW_MAX: usize = 48;
 
 /// A failure names its commit.
 type Applied<T = ()> = Result<T, (Commit, Error)>;
@@ -115,6 +117,20 @@ async fn must_forget_clears(shared: &Shared, replica: &Replica, tick: &Tick) -> 
         && clear_room::has_too_many_to_forget(shared).await
 }
 
+/// Whether the tick has a load that [went on without waiting](crate::load) for this replica, which has all the runs that it can hold.
+async fn must_merge_before_loads(
+    shared: &Shared,
+    replica: &Replica,
+    store: &ShardStore,
+    tick: &Tick,
+) -> bool {
+    tick.events.iter().any(|(_, event)| matches!(event, ShardEvent::Adopt { .. }))
+        && store.has_too_many_runs(shared.runs_max().max(LOADED_RUNS_SLOW_MAX))
+        && replica.role() == Role::Assigned
+        && replica.problem().is_none()
+        && crate::load::do_peers_keep_up(&shared.env, &shared.log.layout().placement, replica.shard).await
+}
+
 /// Whether the event takes memory that no flush frees.
 ///
 /// A shard's replicas are alike, so what one waits for stops them all, and every later read. An event may thus wait only
@@ -139,7 +155,9 @@ async fn try_apply(
     tick: &Arc<Tick>,
 ) -> Applied<bool> {
     if !tick.events.is_empty()
-        && (store.flush_backlog() > BACKLOG_RUNS_MAX || must_forget_clears(shared, replica, tick).await)
+        && (store.flush_backlog() > BACKLOG_RUNS_MAX
+            || must_forget_clears(shared, replica, tick).await
+            || must_merge_before_loads(shared, replica, store, tick).await)
     {
         replica.hurry_merges();
         return Ok(false);

@@ -9,7 +9,7 @@ use hexad_node::load::{Call, Upload};
 use hexad_node::testing::{TestCluster, TestConfig};
 use hexad_runtime::sim::World;
 use hexad_store::RunWriter;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::for_each_seed;
 use crate::lagging_zone::{forgetful, write};
@@ -31,6 +31,10 @@ async fn start(world: &World) -> TestCluster {
 
 /// Commits a load of `quads` quads in two files, which only nodes 1 and 2 get, although `holders` are said to.
 async fn load(cluster: &TestCluster, quads: u64, holders: &[NodeId]) -> Commit {
+    load_on(cluster, quads, &[1, 2], holders).await
+}
+
+async fn load_on(cluster: &TestCluster, quads: u64, receivers: &[NodeId], holders: &[NodeId]) -> Commit {
     let (node, random) = (cluster.node(1), cluster.world.random());
     let opened = LoadRecord::Open { token: random.u64() }.answer(&node).await;
     let Ok(LoadOutcome::Done(load)) = opened else { panic!("{opened:?}") };
@@ -41,7 +45,7 @@ async fn load(cluster: &TestCluster, quads: u64, holders: &[NodeId]) -> Commit {
             run.push([Id(load), Id(number), Id(1 + random.below(1 << 40)), Id(0)]).unwrap();
         }
         let run = run.finish().unwrap();
-        for holder in [1, 2] {
+        for &holder in receivers {
             let mut upload = Upload::begin(&cluster.node(holder), load, SHARD, name, 0).await.unwrap();
             upload.append(run.clone().into()).await.unwrap();
             upload.finish().await.unwrap();
@@ -83,6 +87,28 @@ async fn assert_caught_up(cluster: &TestCluster, commit: Commit) {
     assert_eq!(quads(SLOW).await, quads(1).await);
     cluster.wait_until("no file is staged", || (1..=3).all(|it| staged(&cluster.world, it).is_empty())).await;
     assert_eq!(zones_that_recover(cluster, commit).len(), 3);
+}
+
+#[test]
+fn a_replica_that_does_not_merge_holds_up_no_load_and_takes_no_more_runs_than_it_can_hold() {
+    hexad_runtime::sim::run(1, async |world| {
+        let mut config = TestConfig { shards: Some(1), zones: 4, ..TestConfig::with_three_voters(4) };
+        config.settings.piece_bytes_min = 1 << 20;
+        let (cluster, all) = (TestCluster::start_with(&world, config).await, [1, 2, 3, 4]);
+        // The file of one load fits, and that of a merge does not.
+        world.disk(4).set_file_bytes_max(Some(40_000));
+        let mut commit = 0;
+        for number in 0..70 {
+            let committed = timeout(60 * SECOND, load_on(&cluster, 3_000, &all, &all)).await;
+            commit = committed.unwrap_or_else(|_| panic!("load {number} waits"));
+        }
+        sleep(5 * SECOND).await;
+        let slow = cluster.node(4);
+        assert!((40..60).contains(&slow.replicas().longest_list()), "{}", slow.replicas().longest_list());
+        assert!(slow.replicas().applied(SHARD) < Some(commit));
+        world.disk(4).set_file_bytes_max(None);
+        cluster.wait_until("it has caught up", || slow.replicas().applied(SHARD) >= Some(commit)).await;
+    });
 }
 
 #[test]
