@@ -31,7 +31,7 @@ impl GenerateArgs {
     }
 }
 
-pub(crate) fn parse_count(text: &str) -> Result<u64> {
+pub fn parse_count(text: &str) -> Result<u64> {
     let units = [('k', 1_000), ('M', 1_000_000), ('G', 1_000_000_000)];
     let (digits, unit) = units
         .into_iter()

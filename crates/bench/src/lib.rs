@@ -29,7 +29,7 @@ mod verdict;
 pub mod workload;
 
 pub use command::BenchArgs;
-pub use generate::GenerateArgs;
+pub use generate::{GenerateArgs, parse_count};
 pub use graph::{Graph, Part};
 pub use plain_http::check_plain_http;
 pub use workload::{Class, sample_query};

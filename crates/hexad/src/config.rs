@@ -13,8 +13,9 @@
 //! Nodes are numbered from 1 in the order of the file, so machines are only ever added at its end. A local
 //! cluster is the same thing, with a loopback address for each "machine".
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr};
+use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -32,6 +33,10 @@ const ADDRESSES_PER_OCTET: usize = 250;
 const DURATION_MAX: Duration = Duration::from_secs(10_000 * 31_557_600);
 /// Better voters are looked for among at most this many nodes and shards, since every use of the file repeats the search.
 const SEARCHED_MAX: usize = 64;
+/// A further copy is founded only if each node's budget is then this much for each of its triples, which take twice that on disk.
+const BUDGET_BYTES_PER_TRIPLE: u64 = 12;
+/// Every copy is sent every load, and applies every write.
+const FITTED_COPIES_MAX: u16 = 4;
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -51,6 +56,8 @@ pub struct Config {
     // journal/more-copies.md.
     /// How many copies of the graph each zone is founded with: a number, or `"auto"`. By default, one.
     pub copies: Option<toml::Value>,
+    /// How many triples it is expected to grow to, such as `"2G"`. Without `copies`, it is founded with as many as then fit.
+    pub expected_triples: Option<String>,
     /// How many threads of a node may compute at once. By default they follow the cores, and the nodes that share them.
     pub threads: Option<usize>,
     // TLS is off by default. It keeps strangers from listening, and from joining as peers; its cost in time was not
@@ -122,6 +129,7 @@ impl Config {
         match key.split_once('.').unwrap_or(("settings", key)) {
             ("settings", "shards") => self.shards = Some(text.parse().context("shards")?),
             ("settings", "copies") => self.copies = Some(text.parse::<i64>().map_or(text.into(), Into::into)),
+            ("settings", "expected_triples") => self.expected_triples = Some(text.into()),
             ("settings", "threads") => self.threads = Some(text.parse().context("threads")?),
             ("settings", "voter_memory") => self.voter_memory = Some(text.into()),
             ("settings", name) => drop(self.settings.insert(name.into(), value)),
@@ -176,6 +184,7 @@ impl Config {
             ("load_timeout", node.load_timeout),
             ("confined_load_time_max", node.confined_load_time_max),
             ("review_interval", node.review_interval),
+            ("demand_window", node.demand_window),
             ("founding_delay", node.founding_delay),
             ("http.timeout", http.timeout),
             ("http.oidc_key_age_max", http.oidc_key_age_max),
@@ -198,10 +207,25 @@ impl Config {
     /// How many copies each zone is founded with.
     pub fn copy_count(&self) -> Result<CopyCount> {
         Ok(match &self.copies {
-            None => CopyCount::default(),
+            None => self.copies_that_fit()?,
             Some(toml::Value::String(text)) => text.parse()?,
             Some(other) => other.to_string().parse()?,
         })
+    }
+
+    /// The copies of a zone are equally large, or some node would have two shards.
+    fn copies_that_fit(&self) -> Result<CopyCount> {
+        let Some(text) = &self.expected_triples else { return Ok(CopyCount::default()) };
+        let triples =
+            hexad_bench::parse_count(text).context("expected_triples is a number, such as \"2G\"")?;
+        let nodes_min = triples.div_ceil(self.memory_bytes(false)? as u64 / BUDGET_BYTES_PER_TRIPLE);
+        let mut zones = BTreeMap::<&str, u64>::new();
+        for machine in self.machines.iter().filter(|machine| !machine.joins) {
+            *zones.entry(&machine.zone).or_default() += u64::from(machine.nodes.unwrap_or(1));
+        }
+        let fits = |count: u64| zones.values().all(|nodes| nodes % count == 0 && nodes / count >= nodes_min);
+        let count = (2..=FITTED_COPIES_MAX).rfind(|&count| !zones.is_empty() && fits(count.into()));
+        Ok(count.and_then(NonZeroU16::new).map(CopyCount::Fixed).unwrap_or_default())
     }
 
     pub fn memory_bytes(&self, is_voter: bool) -> Result<usize> {
@@ -374,6 +398,26 @@ fn with_port(host: &str, port: u16) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_cluster_is_founded_with_as_many_equal_copies_as_its_expected_size_allows() {
+        let copies = |nodes: u16, assignments: &[&str]| {
+            let machine =
+                |zone: &str| Machine { zone: zone.into(), nodes: Some(nodes), ..Machine::default() };
+            let machines = ["a", "b", "c"].map(machine).into();
+            let mut config = Config { machines, memory: Some("3GiB".into()), ..Config::default() };
+            assignments.iter().for_each(|it| config.set(it).unwrap());
+            config.copy_count().map(|count| count.to_string()).ok()
+        };
+        for (nodes, triples, count) in
+            [(133, "40G", 1), (132, "16G", 2), (132, "2G", 4), (15, "1G", 3), (13, "1M", 1)]
+        {
+            assert_eq!(copies(nodes, &[&format!("expected_triples={triples}")]), Some(count.to_string()));
+        }
+        assert_eq!(copies(12, &[]).unwrap(), "1");
+        assert_eq!(copies(12, &["expected_triples=1M", "copies=2"]).unwrap(), "2");
+        assert_eq!(copies(12, &["expected_triples=many"]), None);
+    }
 
     #[test]
     fn voters_are_on_different_machines_that_have_two_nodes_each() {

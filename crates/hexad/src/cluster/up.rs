@@ -222,7 +222,7 @@ fn settle(args: &Args, folder: &Folder) -> Result<Config> {
         config.retired.extend(&old.retired);
         ensure!(old.shards == config.shards, "the number of shards is chosen only when a cluster is founded");
         ensure!(
-            old.copy_count()? == config.copy_count()?,
+            old.copies == config.copies || old.copy_count()? == config.copy_count()?,
             "this cluster has been founded already; `hexad cluster copies` changes its number of copies"
         );
     }
