@@ -237,7 +237,7 @@ impl Review<'_> {
         }
     }
 
-    /// The nodes that hold nothing but what they serve, and are not busy with other things.
+    /// The nodes that hold nothing but what they serve, and are not busy with other things. A voter sends twice the usual messages.
     fn hosts(&self, draft: &Draft, copy: &BTreeSet<NodeId>) -> Vec<NodeId> {
         let statuses = Vec::from_iter(self.takers(draft, copy).into_iter().filter_map(|it| self.status(it)));
         let percents: usize = statuses.iter().map(|it| usize::from(it.cpu_percent)).sum();
@@ -249,7 +249,7 @@ impl Review<'_> {
         let builders =
             BTreeSet::from_iter(draft.shards.values().flatten().filter(|it| !it.serving).map(|it| it.node));
         let hosts = statuses.into_iter().filter(|status| {
-            !status.leader
+            !status.voter
                 && !builders.contains(&status.id)
                 && f64::from(status.cpu_percent) <= percent_max
                 && status.replicas.iter().all(|it| serves(status.id, it.shard))
