@@ -26,9 +26,9 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::patience::{CallKind, Doubt, Patience, Record, Timing};
 use crate::queue::CrowdDelays;
 use crate::tuning::{
-    LATENESS_HALF_LIFE, LOST_AFTER_DIALLING, LOST_AFTER_LATE_PINGS, LOST_AFTER_MAX, QUEUE_DELAY_MAX,
-    ROUNDS_PER_TIMEOUT, SAMPLES_AVERAGED, SLOW_PING_HALF_LIFE, STEERING_MARGIN, TIMEOUT_MAX, TIMEOUT_MIN,
-    TIMEOUTS_PER_LAG, TOLERATED_LOSS_PARTS, UNAVAILABLE_AFTER, WATCH_GAP_PER_NODE,
+    LATENESS_HALF_LIFE, LOST_AFTER_DIALLING, LOST_AFTER_LATE_PINGS, LOST_AFTER_MAX, PROBE_GAP_PER_NODE,
+    QUEUE_DELAY_MAX, ROUNDS_PER_TIMEOUT, SAMPLES_AVERAGED, SLOW_PING_HALF_LIFE, STEERING_MARGIN, TIMEOUT_MAX,
+    TIMEOUT_MIN, TIMEOUTS_PER_LAG, TOLERATED_LOSS_PARTS, UNAVAILABLE_AFTER, WATCH_GAP_PER_NODE,
 };
 use crate::{Class, Priority, Scheduler};
 
@@ -337,7 +337,8 @@ impl Peers {
     }
 
     /// For how long `node` has shown no sign of working on a call that `began` then: it has left a ping unanswered, or
-    /// has said that its replicas lag. It is pinged again, unless it has answered within `gap`.
+    /// has said that its replicas lag. It is pinged again, unless it has answered within `gap`, or in a large cluster
+    /// until the call is three times as old as it was then.
     /// The same goes for any carrier through which a reply from `node` is awaited.
     pub fn probe(&self, node: NodeId, began: Instant, gap: Duration) -> Duration {
         let on_the_way = self.0.env.net.carriers_awaited(node).into_iter().chain([node]);
@@ -353,7 +354,10 @@ impl Peers {
         let said = peer.pong.as_ref().map_or(Duration::MAX, |pong| pong.health.lag);
         let is_news = peer.ping_ended_at.is_some_and(|at| at >= began);
         let silence = peer.silence().max(if is_news { said } else { Duration::ZERO });
-        self.ping_unless_recent(node, peer, gap / 2);
+        // A peer that is only busy has many late calls, and their pings must not be what keeps it so.
+        let age_at_answer = peer.ping_ended_at.map_or(Duration::ZERO, |at| at - began);
+        let gap_max = TIMEOUT_MAX.min(PROBE_GAP_PER_NODE * self.0.env.net.known_nodes() as u32);
+        self.ping_unless_recent(node, peer, (gap / 2).max(gap_max.min(2 * age_at_answer)));
         silence
     }
 
@@ -644,6 +648,26 @@ mod tests {
             assert!(is_lost_within(long).await);
             assert!(!is_lost_within(long).await, "it has been late twice in a row");
             assert!(is_lost_within(2 * LOST_AFTER_MAX).await);
+        });
+    }
+
+    #[test]
+    fn among_hundreds_of_nodes_a_busy_one_gets_few_pings_for_a_late_call_and_is_still_seen_to_freeze() {
+        sim::run(1, async |world| {
+            let (peers, busy) = (start(&world, 1), start(&world, 2));
+            (1..=399).for_each(|node| peers.env().net.set_address(node, "anywhere"));
+            let began = Instant::now();
+            let look = async || {
+                let gap = (began.elapsed() / TOLERATED_LOSS_PARTS).clamp(TIMEOUT_MIN / 10, TIMEOUT_MIN);
+                sleep(gap).await;
+                peers.probe(2, began, gap) >= gap
+            };
+            while began.elapsed() < 4 * TIMEOUT_MIN {
+                look().await;
+            }
+            assert!((2..=4).contains(&busy.env().net.traffic().messages_received));
+            world.pause(2);
+            timeout(TIMEOUT_MAX, async { while !look().await {} }).await.unwrap();
         });
     }
 

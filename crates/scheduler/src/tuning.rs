@@ -155,6 +155,10 @@ pub const TIMEOUT_MAX: Duration = Duration::from_millis(600);
 /// this long between its pings for every node of the cluster, which makes 250 a second in all.
 pub const WATCH_GAP_PER_NODE: Duration = Duration::from_millis(4);
 
+/// A peer that owes a late reply, but answers its pings, is left alone for up to this long for every node of the cluster.
+/// Otherwise a shard with a queue gets ten pings for each call.
+pub const PROBE_GAP_PER_NODE: Duration = Duration::from_millis(1);
+
 /// A calm node sends hardly any pings, so the slow ones of a busy spell have to be forgotten with time.
 pub const SLOW_PING_HALF_LIFE: Duration = Duration::from_secs(1);
 
