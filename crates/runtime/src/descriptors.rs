@@ -1,7 +1,7 @@
 //! How a node shares out the files and sockets that it may have open.
 //!
 //! Like memory, they are cut into fixed parts, so that no flood of clients or queries can keep the log or a flush from
-//! opening a file. What the parts leave, 5 in 16, is for the log and for peers, whose number no client decides.
+//! opening a file. What the parts leave, a quarter, is for the log and for peers, whose number no client decides.
 
 /// A kind of open file whose number grows with the load.
 #[derive(Debug, Clone, Copy)]
@@ -14,6 +14,8 @@ pub enum Descriptors {
     Scratch,
     /// The runs of all replicas. Loads wait for them to be merged.
     Runs,
+    /// The second sockets of connections to peers. Those that get none do without.
+    Datagrams,
 }
 
 impl Descriptors {
@@ -22,7 +24,7 @@ impl Descriptors {
         match self {
             Self::Clients | Self::Runs => open_files_max / 4,
             Self::Handshakes => open_files_max / 8,
-            Self::Scratch => open_files_max / 16,
+            Self::Scratch | Self::Datagrams => open_files_max / 16,
         }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use hexad_model::{Error, NodeId};
+use hexad_model::{Error, Format, NodeId};
 use hexad_runtime::{Env, EnvConfig, Message, Meter, Metered, PeerTls, RpcError, TrafficClass, sim};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
@@ -146,6 +146,131 @@ async fn with_tls_only_a_trusted_certificate_gets_in() {
 async fn two_with_tls() -> [(Env, TempDir); 2] {
     let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     [real_with(1, "c", tls(&identity, &identity)).await, real_with(2, "c", tls(&identity, &identity)).await]
+}
+
+fn upgrade(nodes: [&Env; 2], format: Format) {
+    nodes.iter().for_each(|node| node.net.format().raise(format));
+}
+
+/// Makes calls one by one, and gives the share of their requests and replies that took datagrams.
+async fn share_of_datagrams(one: &Env, two: &Env, text_bytes: usize) -> f64 {
+    let datagrams = || one.net.traffic().datagrams_received + two.net.traffic().datagrams_received;
+    let (before, text) = (datagrams(), "x".repeat(text_bytes));
+    for _ in 0..40 {
+        assert_eq!(one.net.call(2, echo(&text)).await.unwrap().1, text);
+        sleep(SECOND / 100).await;
+    }
+    (datagrams() - before) as f64 / 80.0
+}
+
+#[tokio::test]
+async fn small_calls_take_datagrams_from_format_17_on_with_or_without_tls() {
+    for [(one, _first), (two, _second)] in [two_with_tls().await, [real(1, "c").await, real(2, "c").await]] {
+        one.net.set_address(2, &two.net.address(2).unwrap());
+        upgrade([&one, &two], Format::V16);
+        assert_eq!(share_of_datagrams(&one, &two, 100).await, 0.0);
+        upgrade([&one, &two], Format::V17);
+        // On a busy machine some calls are late, which looks like a loss.
+        let all_take_them = async { while share_of_datagrams(&one, &two, 1_000).await < 1.0 {} };
+        timeout(120 * SECOND, all_take_them).await.unwrap();
+        assert_eq!(share_of_datagrams(&one, &two, 9_000).await, 0.0);
+    }
+}
+
+#[tokio::test]
+async fn no_datagram_goes_round_a_proxy() {
+    let [(one, _first), (two, _second)] = two_with_tls().await;
+    upgrade([&one, &two], Format::V17);
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let beside_proxy = tokio::net::UdpSocket::bind(proxy.local_addr().unwrap()).await.unwrap();
+    one.net.set_address(2, &proxy.local_addr().unwrap().to_string());
+    let pass_on = async {
+        let mut onward = TcpStream::connect(two.net.address(2).unwrap()).await.unwrap();
+        tokio::io::copy_bidirectional(&mut proxy.accept().await.unwrap().0, &mut onward).await
+    };
+    tokio::select! {
+        _ = pass_on => panic!("it has hung up"),
+        _ = beside_proxy.peek_sender() => panic!("the proxy was sent a datagram"),
+        share = share_of_datagrams(&one, &two, 100) => assert_eq!(share, 0.0),
+    }
+}
+
+#[test]
+fn a_firewall_against_datagrams_delays_two_calls_and_they_are_used_again_once_it_has_gone() {
+    sim::run(7, async |world| {
+        let (one, two) = (world.start(1), echoing(world.start(2)));
+        upgrade([&one, &two], Format::V17);
+        assert!(share_of_datagrams(&one, &two, 100).await > 0.8);
+        world.set_datagram_loss(1.0);
+        let mut late = Vec::new();
+        for _ in 0..1_000 {
+            let began = Instant::now();
+            one.net.call(2, echo("")).await.unwrap();
+            late.extend(Some(began.elapsed()).filter(|&took| took > SECOND / 50));
+            sleep(SECOND / 100).await;
+        }
+        assert!(late.len() == 2 && late.iter().all(|&took| took < SECOND / 4), "{late:?}");
+        world.set_datagram_loss(0.0);
+        sleep(20 * SECOND).await;
+        assert!(share_of_datagrams(&one, &two, 100).await > 0.9);
+    });
+}
+
+/// Is answered with its number, that many times.
+#[derive(Serialize, Deserialize)]
+struct Numbered {
+    number: u32,
+    times: usize,
+    after: Duration,
+}
+
+impl Message for Numbered {
+    const NAME: &'static str = "numbered";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
+    const CANCELLABLE: bool = true;
+    type Reply = Vec<u32>;
+}
+
+#[test]
+fn while_datagrams_are_lost_late_and_doubled_each_call_is_handled_once_and_answered_or_cancelled() {
+    for seed in sim::seeds(0..8) {
+        sim::run(seed, async |world| {
+            let (one, two, random) = (world.start(1), world.start(2), world.random());
+            upgrade([&one, &two], Format::V17);
+            let handled = Arc::new(parking_lot::Mutex::new(std::collections::BTreeSet::new()));
+            let weak = Arc::downgrade(&handled);
+            two.net.handle(move |_, Numbered { number, times, after }| {
+                let handled = weak.upgrade().unwrap();
+                assert!(handled.lock().insert(number));
+                async move {
+                    let _held = handled;
+                    sleep(after).await;
+                    Ok(vec![number; times])
+                }
+            });
+            world.set_delay(SECOND / 100, SECOND / 2);
+            world.set_datagram_loss(0.05);
+            let caller = async |first: u32| {
+                for number in first..first + 300 {
+                    let long = *random.choose(&[SECOND / 30, SECOND / 5, 3_600 * SECOND]).unwrap();
+                    let after = if random.chance(0.15) { long } else { Duration::ZERO };
+                    let times = *random.choose(&[1, 1, 1, 2_000]).unwrap();
+                    let call = one.net.call(2, Numbered { number, times, after });
+                    match after > SECOND {
+                        true => assert!(
+                            timeout(random.duration(Duration::ZERO, SECOND / 20), call).await.is_err()
+                        ),
+                        false => assert_eq!(timeout(2 * SECOND, call).await, Ok(Ok(vec![number; times]))),
+                    }
+                    sleep(random.duration(Duration::ZERO, SECOND / 4)).await;
+                }
+            };
+            futures::future::join_all((0..6).map(|it| caller(1_000 * it))).await;
+            sleep(2 * SECOND).await;
+            assert_eq!((Arc::strong_count(&handled), world.panics()), (1, 0));
+            assert!(two.net.traffic().datagrams_received > 300, "{:?}", two.net.traffic());
+        });
+    }
 }
 
 #[tokio::test]

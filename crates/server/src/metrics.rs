@@ -238,6 +238,14 @@ fn add_resources(page: &mut Page, server: &Server) {
     );
     page.counter("hexad_network_sent_bytes_total", "To other nodes.", traffic.bytes_sent as f64);
     page.counter("hexad_network_received_bytes_total", "From other nodes.", traffic.bytes_received as f64);
+    let datagrams = traffic.datagrams_received as f64;
+    page.counter("hexad_network_received_datagrams_total", "Messages that came by UDP.", datagrams);
+    let help = Opts::new("hexad_network_received_requests_total", "Calls and one-way messages.");
+    let requests = IntCounterVec::new(help, &["type"]).expect(WELL_FORMED);
+    for (name, count) in env.net.requests_received() {
+        requests.with_label_values(&[name]).inc_by(count);
+    }
+    page.0.extend(requests.collect());
     page.counter("hexad_panics_total", "Tasks that met a bug.", env.tasks.panics() as f64);
     page.gauge(
         "hexad_failing_jobs",

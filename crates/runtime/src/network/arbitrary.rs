@@ -34,6 +34,7 @@ impl Network {
             reader: Box::new(Cursor::new(stream)),
             writer: Box::new(tokio::io::sink()),
             is_proven: true,
+            door: None,
         };
         inbound::serve(stranger.0, super::TrafficClass::Query, async { Ok(stream) }).await;
     }

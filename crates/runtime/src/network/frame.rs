@@ -7,8 +7,10 @@
 //! Numbers are little-endian. The checksum covers all that follows it: TCP's own is 16 bits, and a flipped
 //! bit in an id would be a wrong answer. From format 17 on, the reply to a query's call ends with its [`Spent`].
 
+use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
+use std::task::Poll;
 
 use hexad_model::{Error, Result};
 use hexad_stored::named::Named;
@@ -18,9 +20,9 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::timeout;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use super::Message;
 use super::backlog::{Backlog, TICK};
 use super::read_ahead::{AHEAD_BYTES_MAX, ReadAhead};
+use super::{Datagrams, Message};
 use crate::Spent;
 
 pub const MESSAGE_BYTES_MAX: usize = 256 << 20;
@@ -39,10 +41,12 @@ pub(super) enum Kind {
     Cancel,
     Ping,
     Pong,
+    /// Asks for a [shortcut](super::shortcut), or grants it.
+    Offer,
 }
 
-pub(super) const KINDS: [Kind; 7] =
-    [Kind::Hello, Kind::Call, Kind::Send, Kind::Reply, Kind::Cancel, Kind::Ping, Kind::Pong];
+pub(super) const KINDS: [Kind; 8] =
+    [Kind::Hello, Kind::Call, Kind::Send, Kind::Reply, Kind::Cancel, Kind::Ping, Kind::Pong, Kind::Offer];
 
 pub(super) struct Frame {
     pub kind: Kind,
@@ -87,6 +91,11 @@ pub(super) fn seal(mut bytes: Vec<u8>, kind: Kind, message_type: u32, call: u64)
     let checksum = checksum(&bytes);
     bytes[..4].copy_from_slice(&checksum.to_le_bytes());
     bytes
+}
+
+/// A payload behind room for its header.
+pub(super) fn unsealed(payload: &[u8]) -> Vec<u8> {
+    [&[0; HEADER_BYTES], payload].concat()
 }
 
 /// A frame without a payload.
@@ -160,6 +169,13 @@ impl Header {
         if checksum == self.word(0) { Ok(()) } else { Err(malformed("a frame fails its checksum")) }
     }
 
+    /// `bytes` begin with this header.
+    fn frame(&self, bytes: Vec<u8>) -> io::Result<Frame> {
+        self.verify(checksum(&bytes))?;
+        let call = u64::from(self.word(12)) | u64::from(self.word(16)) << 32;
+        Ok(Frame { kind: self.kind()?, message_type: self.message_type(), call, bytes })
+    }
+
     pub fn message_type(&self) -> u32 {
         self.word(8)
     }
@@ -182,6 +198,23 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     /// Whether some of the next frame has come with the last.
     pub fn has_more(&self) -> bool {
         self.reader.has_more()
+    }
+
+    /// Gives a frame from the `datagrams`, or `None` as soon as it is time to read one from the stream.
+    pub async fn datagram(&mut self, datagrams: Option<&Arc<dyn Datagrams>>) -> io::Result<Option<Frame>> {
+        let Some(datagrams) = datagrams.filter(|_| !self.has_more()) else { return Ok(None) };
+        poll_fn(|context| match datagrams.poll_receive(context) {
+            Poll::Ready(bytes) => {
+                let header = bytes
+                    .first_chunk()
+                    .copied()
+                    .map(Header)
+                    .ok_or_else(|| malformed("a frame is too short"))?;
+                Poll::Ready(header.frame(bytes).map(Some))
+            }
+            Poll::Pending => self.reader.poll_fill(context).map_ok(|()| None),
+        })
+        .await
     }
 
     /// Reads a frame. `progressed` is called now and then while a large one arrives, or waits for room.
@@ -240,8 +273,6 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
                 progressed();
             }
         }
-        header.verify(checksum(&bytes))?;
-        let call = u64::from(header.word(12)) | u64::from(header.word(16)) << 32;
-        Ok(Frame { kind: header.kind()?, message_type: header.message_type(), call, bytes })
+        header.frame(bytes)
     }
 }

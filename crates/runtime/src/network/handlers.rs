@@ -3,6 +3,8 @@
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -27,6 +29,8 @@ pub(super) fn type_of_name(name: &str) -> u32 {
 
 /// A handler, as the reader of a socket sees it.
 pub(super) trait AnyHandler: Any + Send + Sync {
+    /// Its message's name, and how many have come from peers.
+    fn received(&self) -> (&'static str, u64);
     fn traffic_class(&self) -> TrafficClass;
     fn is_cancellable(&self) -> bool;
     fn is_brief(&self) -> bool;
@@ -42,6 +46,7 @@ type Function<M> = dyn Fn(NodeId, M) -> BoxFuture<'static, Result<<M as Message>
 struct Handler<M: Message> {
     function: Box<Function<M>>,
     tasks: Tasks,
+    received: AtomicU64,
 }
 
 impl<M: Message> Handler<M> {
@@ -62,6 +67,10 @@ impl<M: Message> Handler<M> {
 }
 
 impl<M: Message> AnyHandler for Handler<M> {
+    fn received(&self) -> (&'static str, u64) {
+        (M::NAME, self.received.load(Relaxed))
+    }
+
     fn traffic_class(&self) -> TrafficClass {
         M::TRAFFIC_CLASS
     }
@@ -83,6 +92,7 @@ impl<M: Message> AnyHandler for Handler<M> {
     }
 
     fn begin_frame(&self, from: NodeId, request: &[u8]) -> Result<BoxFuture<'static, Result<Vec<u8>>>> {
+        self.received.fetch_add(1, Relaxed);
         Ok(self.begin(from, decode_request(request)?).map(encode_reply::<M>).boxed())
     }
 }
@@ -107,7 +117,11 @@ impl Handlers {
         Reply: Future<Output = Result<M::Reply>> + Send + 'static,
     {
         let function = Box::new(move |from, message| function(from, message).boxed());
-        let handler = Arc::new(Handler::<M> { function, tasks: tasks.in_pool(M::TRAFFIC_CLASS.pool()) });
+        let handler = Arc::new(Handler::<M> {
+            function,
+            tasks: tasks.in_pool(M::TRAFFIC_CLASS.pool()),
+            received: 0.into(),
+        });
         let replaced = self.functions.write().insert(message_type::<M>(), handler);
         let is_same_type = |old: Arc<dyn AnyHandler>| (&*old as &dyn Any).is::<Handler<M>>();
         assert!(replaced.is_none_or(is_same_type), "another type of message has the name {}", M::NAME);
@@ -135,6 +149,10 @@ impl Handlers {
             node,
             cause: Cause::Failed("it is starting or stopping".to_owned()),
         })
+    }
+
+    pub fn received(&self) -> Vec<(&'static str, u64)> {
+        self.functions.read().values().map(|it| it.received()).filter(|&(_, count)| count > 0).collect()
     }
 
     pub fn nth(&self, index: usize) -> Option<Arc<dyn AnyHandler>> {

@@ -5,9 +5,9 @@
 //! the disk instead, the connection moves to a new task.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -28,8 +28,9 @@ use super::handshake::Peer;
 use super::opening::HANDSHAKE_TIME_MAX;
 use super::outbound::IDLE_TIMEOUT;
 use super::outbox::Outbox;
+use super::shortcut::{Answering, Arrival};
 use super::ticker::{Ticker, Watched};
-use super::{Reader, Shared, Stream, TrafficClass, Writer, format_12, handshake};
+use super::{Datagrams, Door, Reader, Shared, Stream, TrafficClass, Writer, format_12, handshake};
 use crate::threads::{Duty, putting_down};
 use crate::{Account, Task};
 
@@ -51,6 +52,8 @@ struct Inbound {
     heard: AtomicU64,
     /// The peer has fallen silent while a handler ran for it.
     deserted: Notify,
+    door: Option<Box<dyn Door>>,
+    shortcut: OnceLock<(Arc<dyn Datagrams>, Mutex<Answering>)>,
 }
 
 /// The running handlers that end if their caller goes away.
@@ -95,12 +98,12 @@ pub(super) async fn serve(
     stream: impl Future<Output = io::Result<Stream>>,
 ) {
     let greeting = async {
-        let Stream { reader, mut writer, is_proven } = stream.await?;
+        let Stream { reader, mut writer, is_proven, door } = stream.await?;
         let mut reader = FrameReader::new(reader, &network.arriving);
         let peer = handshake::answer(&network, is_proven, &mut reader, &mut writer).await?;
-        io::Result::Ok((peer, reader, writer))
+        io::Result::Ok((peer, reader, writer, door))
     };
-    let ((peer, claim), reader, writer) = match timeout(HANDSHAKE_TIME_MAX, greeting).await {
+    let ((peer, claim), reader, writer, door) = match timeout(HANDSHAKE_TIME_MAX, greeting).await {
         Ok(Ok(greeted)) => greeted,
         Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
             return tracing::warn!(%error, "refused a connection");
@@ -115,6 +118,8 @@ pub(super) async fn serve(
         cancellable: Mutex::default(),
         deserted: Notify::new(),
         heard: AtomicU64::new(0),
+        door,
+        shortcut: OnceLock::new(),
     });
     let upkeep = Dormant::new(connection.clone().upkeep(claim, writer));
     Box::new(Serving { connection, traffic_class, reader, upkeep, last_request_at: None }).run().await;
@@ -187,15 +192,14 @@ impl Inbound {
     async fn next_request(self: &Arc<Self>, reader: &mut FrameReader<Reader>) -> io::Result<Request> {
         loop {
             self.outbox.has_room().await;
-            let header = reader.header(MESSAGE_BYTES_MAX).await?;
-            if let Some(on_excess) = self.network.handlers.exceeded_limit(&header) {
-                reader.skip_payload(&header, || self.pong()).await?;
-                on_excess(header.payload_bytes());
-                continue;
-            }
-            // The peer's ping may be stuck behind a large request, so we answer it in advance.
-            let frame = reader.payload(header, || self.pong()).await?;
-            self.heard.fetch_add(1, Relaxed);
+            let frame = match reader.datagram(self.shortcut.get().map(|(datagrams, _)| datagrams)).await? {
+                Some(frame) if self.take_datagram(&frame) => frame,
+                Some(_) => continue,
+                None => match self.read_from_stream(reader).await? {
+                    Some(frame) => frame,
+                    None => continue,
+                },
+            };
             match frame.kind {
                 Kind::Call | Kind::Send => {
                     let call = (frame.kind == Kind::Call).then_some(frame.call);
@@ -208,9 +212,58 @@ impl Inbound {
                 Kind::Cancel => {
                     let _aborted = self.cancellable.lock().by_call.remove(&frame.call);
                 }
+                Kind::Offer => self.take_offer(frame.payload()),
                 kind => return Err(malformed(format!("a {kind:?} frame where requests were due"))),
             }
         }
+    }
+
+    /// Gives `None` for a frame that is too large, or is a request that has come before.
+    async fn read_from_stream(&self, reader: &mut FrameReader<Reader>) -> io::Result<Option<Frame>> {
+        let header = reader.header(MESSAGE_BYTES_MAX).await?;
+        if let Some(on_excess) = self.network.handlers.exceeded_limit(&header) {
+            reader.skip_payload(&header, || self.pong()).await?;
+            on_excess(header.payload_bytes());
+            return Ok(None);
+        }
+        // The peer's ping may be stuck behind a large request, so we answer it in advance.
+        let frame = reader.payload(header, || self.pong()).await?;
+        self.heard.fetch_add(1, Relaxed);
+        let arrival = self.shortcut.get().map(|(_, answering)| answering.lock().note(frame.call, false));
+        match arrival {
+            Some(Arrival::Repeated(reply)) if frame.kind == Kind::Call => {
+                reply.into_iter().for_each(|reply| self.outbox.push(reply));
+                Ok(None)
+            }
+            _ => Ok(Some(frame)),
+        }
+    }
+
+    /// An offer that is not taken gets no answer.
+    fn take_offer(&self, offer: &[u8]) {
+        match self.door.as_ref().filter(|_| self.shortcut.get().is_none()).map(|door| door.open(Some(offer)))
+        {
+            Some(Ok(datagrams)) => {
+                self.shortcut.get_or_init(|| (datagrams, Mutex::default()));
+                self.outbox.push(signal(Kind::Offer, 0));
+            }
+            Some(Err(error)) => tracing::debug!(peer = self.peer.id, %error, "doing without datagrams"),
+            None => {}
+        }
+    }
+
+    /// Whether it is a request that has not come before.
+    fn take_datagram(&self, frame: &Frame) -> bool {
+        let Some((datagrams, answering)) = self.shortcut.get() else { return false };
+        if frame.kind == Kind::Ping {
+            let echo = answering.lock().echo(datagrams, frame.size_bytes());
+            echo.send();
+        }
+        let is_new =
+            frame.kind == Kind::Call && matches!(answering.lock().note(frame.call, true), Arrival::New);
+        self.heard.fetch_add(is_new.into(), Relaxed);
+        self.network.datagrams_received.fetch_add(is_new.into(), Relaxed);
+        is_new
     }
 
     fn pong(&self) {
@@ -284,7 +337,15 @@ impl Inbound {
         // An error is encoded alike whatever the type of the reply that it replaces.
         let Ok(reply) = encoded.or_else(|error| encode(&Err::<(), Error>(error))) else { return };
         self.network.sent.count(reply.len());
-        self.outbox.push(seal(reply, Kind::Reply, 0, call));
+        let reply = seal(reply, Kind::Reply, 0, call);
+        let departure = match self.shortcut.get() {
+            Some((datagrams, answering)) => answering.lock().reply(datagrams, call, reply),
+            None => Err(reply),
+        };
+        match departure {
+            Ok(departure) => departure.send(),
+            Err(reply) => self.outbox.push(reply),
+        }
     }
 
     /// Ends when the peer must be gone. It closes an idle connection itself, well before we would.

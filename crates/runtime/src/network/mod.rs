@@ -4,6 +4,7 @@
 //! waits behind a megabyte of rows. Requests go out on the connection that their sender dialled
 //! (`outbound`), and replies come back on it (`inbound`). Whatever is queued while a write is under way goes
 //! out in the next one (`outbox`), so a busy connection needs far fewer system calls than it has messages.
+//! On a quiet one, a small call and its reply go beside the stream, as datagrams (`shortcut`).
 //! What all connections hold together is bounded too: their queues by `backlog`, and they themselves by `sockets`.
 //!
 //! Left out on purpose: retries and deadlines. A call fails when its connection does, and then the request may
@@ -28,12 +29,14 @@ mod outbound;
 mod outbox;
 mod probing;
 mod read_ahead;
+mod shortcut;
 mod sockets;
 mod strangers;
 mod tcp;
 mod ticker;
 mod transit;
 mod turns;
+mod udp;
 
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
@@ -59,7 +62,8 @@ use self::frame::{FrameReader, Kind, decode_reply, encode_request};
 use self::handlers::{Handlers, message_type};
 pub use self::metered::{Meter, Metered, TLS_SEND_BYTES_MAX};
 pub use self::names::{Names, is_loopback};
-use self::outbound::Outbound;
+use self::outbound::{Conduct, Outbound};
+pub(crate) use self::shortcut::{Datagrams, Door};
 pub use self::tcp::PeerTls;
 use self::ticker::Tickers;
 pub use self::transit::Grid;
@@ -82,6 +86,9 @@ pub trait Message: Serialize + DeserializeOwned + Send + 'static {
     const IS_BRIEF: bool = false;
     /// Whether it is sent because queries are late. It then borrows their connection, until its own is open.
     const WATCHES_QUERIES: bool = false;
+    /// Whether a call may arrive before what was sent earlier on its connection. A small one then takes a datagram, and so two
+    /// packets in place of three. That does not pay if its reply often takes over 100 ms.
+    const MAY_OVERTAKE: bool = Self::TRAFFIC_CLASS.is_for_queries() || Self::WATCHES_QUERIES;
     /// Whether it and its reply are sent with [named fields](hexad_stored::named), so that they can gain more. Otherwise
     /// they can never change, and nor can any type in them.
     const IS_NAMED: bool = matches!(Self::TRAFFIC_CLASS, TrafficClass::Discovery);
@@ -131,7 +138,7 @@ impl TrafficClass {
     }
 
     /// Whether its connections are used only as queries come, and so in a large cluster only now and then.
-    fn is_for_queries(self) -> bool {
+    const fn is_for_queries(self) -> bool {
         matches!(self, Self::Query | Self::Snapshot)
     }
 }
@@ -143,6 +150,8 @@ pub struct Traffic {
     pub messages_received: u64,
     pub bytes_sent: u64,
     pub bytes_received: u64,
+    /// Those of the messages that came as datagrams.
+    pub datagrams_received: u64,
     /// Of the frames that wait for a socket just now, and of the large ones that are arriving.
     pub bytes_leaving: usize,
     pub bytes_arriving: usize,
@@ -174,6 +183,7 @@ pub(crate) struct Stream {
     pub writer: Writer,
     /// Whether the other end has shown that it belongs to the cluster.
     pub is_proven: bool,
+    pub door: Option<Box<dyn Door>>,
 }
 
 /// A dial that the peer's machine has answered. Nothing has been computed for it yet, at either end.
@@ -238,10 +248,12 @@ struct Shared {
     spare_handshakes: opening::SpareHandshakes,
     sent: Counter,
     received: Counter,
+    datagrams_received: AtomicU64,
     leaving: Arc<Backlog>,
     arriving: Arc<Backlog>,
     outbound_tickers: Tickers,
     inbound_tickers: Tickers,
+    shortcut_tickers: Tickers,
 }
 
 #[derive(Default)]
@@ -284,10 +296,12 @@ impl Network {
             spare_handshakes: Default::default(),
             sent: Counter::default(),
             received: Counter::default(),
+            datagrams_received: AtomicU64::new(0),
             leaving: Backlog::new(memory),
             arriving: Backlog::new(memory),
             outbound_tickers: Tickers::new(tasks, outbound::TICK),
             inbound_tickers: Tickers::new(tasks, inbound::TICK),
+            shortcut_tickers: Tickers::new(tasks, shortcut::TICK),
         }))
     }
 
@@ -341,7 +355,7 @@ impl Network {
         drop(message);
         let request_bytes = request.len();
         let call = loop {
-            match connection.call(message_type::<M>(), request, M::CANCELLABLE) {
+            match connection.call(message_type::<M>(), request, Conduct::of::<M>()) {
                 Ok(call) => break call,
                 Err(unsent) => request = unsent,
             }
@@ -577,7 +591,7 @@ impl Network {
         time_max: Duration,
     ) -> bool {
         let greeting = async {
-            let Stream { reader, mut writer, is_proven: _ } =
+            let Stream { reader, mut writer, .. } =
                 self.0.dialer.dial(node, Some(address.into()), TrafficClass::Discovery).await?.stream.await?;
             let mut reader = FrameReader::new(reader, &self.0.arriving);
             handshake::greet(&self.0, node, TrafficClass::Control, is_hearsay, &mut reader, &mut writer).await
@@ -591,9 +605,15 @@ impl Network {
             messages_received: self.0.received.messages.load(Relaxed),
             bytes_sent: self.0.sent.bytes.load(Relaxed),
             bytes_received: self.0.received.bytes.load(Relaxed),
+            datagrams_received: self.0.datagrams_received.load(Relaxed),
             bytes_leaving: self.0.leaving.bytes(),
             bytes_arriving: self.0.arriving.bytes(),
         }
+    }
+
+    /// How many calls and one-way messages have come from peers, by their names.
+    pub fn requests_received(&self) -> Vec<(&'static str, u64)> {
+        self.0.handlers.received()
     }
 
     /// Serves a connection that a peer has dialled.

@@ -26,7 +26,7 @@ use super::addresses::Source;
 use super::forks::Claim;
 use super::frame::FrameReader;
 use super::outbound::{Outbound, SILENCE_MAX};
-use super::{Answered, Reader, Shared, Stream, Writer, handshake};
+use super::{Answered, Door, Reader, Shared, Stream, Writer, handshake};
 
 /// How long a dial, or an address, has to itself.
 const DIAL_GAP: Duration = Duration::from_secs(1);
@@ -44,6 +44,7 @@ pub(super) struct Opened {
     pub writer: Writer,
     pub claim: Option<Claim>,
     pub is_proven: bool,
+    pub door: Option<Box<dyn Door>>,
 }
 
 /// How long connections have lately taken to open.
@@ -168,7 +169,7 @@ impl<'a> Opener<'a> {
         let has_stream = is_greeting.clone();
         let outcome = Box::pin(async move {
             let _probing = probing;
-            let Stream { reader, mut writer, is_proven } = stream.await?;
+            let Stream { reader, mut writer, is_proven, door } = stream.await?;
             let _ = has_stream.set(());
             let mut reader = FrameReader::new(reader, &network.arriving);
             let is_hearsay = network.addresses.is_hearsay(network.node, peer, address.as_deref());
@@ -177,7 +178,7 @@ impl<'a> Opener<'a> {
             if let Some(address) = address {
                 network.addresses.set(peer, Source::LastConnection, &address);
             }
-            Ok(Opened { reader, writer, claim, is_proven })
+            Ok(Opened { reader, writer, claim, is_proven, door })
         });
         Ok(Handshake { outcome, is_greeting })
     }

@@ -8,7 +8,7 @@
 use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use hexad_model::{Cause, Error, NodeId, Result};
@@ -19,11 +19,12 @@ use tokio::sync::{Notify, SetOnce, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use super::dormant::Dormant;
-use super::frame::{Frame, FrameReader, Kind, MESSAGE_BYTES_MAX, malformed, seal, signal};
+use super::frame::{Frame, FrameReader, Kind, MESSAGE_BYTES_MAX, malformed, seal, signal, unsealed};
 use super::opening::{Opened, Opener};
 use super::outbox::Outbox;
+use super::shortcut::{Calling, Departure};
 use super::ticker::{Ticker, Watched};
-use super::{RpcError, Shared, TrafficClass};
+use super::{Admission, Door, Message, RpcError, Shared, TrafficClass};
 
 pub(super) const TICK: Duration = Duration::from_millis(500);
 /// Silence is counted in ticks, not read off a clock, so that a node that was frozen does not blame its peers.
@@ -53,6 +54,41 @@ pub(super) struct Outbound {
     ponged: Notify,
     /// Something arrived since the last tick.
     heard: AtomicBool,
+    admission: Arc<Admission>,
+    resender: Arc<Resender>,
+}
+
+/// How a call is treated. See [`Message`].
+#[derive(Clone, Copy)]
+pub(super) struct Conduct {
+    pub is_cancellable: bool,
+    pub may_overtake: bool,
+}
+
+impl Conduct {
+    pub fn of<M: Message>() -> Self {
+        Self { is_cancellable: M::CANCELLABLE, may_overtake: M::MAY_OVERTAKE }
+    }
+}
+
+/// Puts the requests on the stream whose datagrams go unanswered.
+struct Resender {
+    connection: Weak<Outbound>,
+    ticker: Arc<Ticker>,
+}
+
+impl Watched for Resender {
+    fn tick(&self) -> bool {
+        let Some(connection) = self.connection.upgrade() else { return false };
+        let (requests, is_wanted) = {
+            let calls = &mut *connection.calls.lock();
+            let requests = calls.shortcut.overdue();
+            calls.has_resender = calls.shortcut.unsecured() > 0;
+            (requests, calls.has_resender)
+        };
+        requests.into_iter().for_each(|request| connection.outbox.push(request));
+        is_wanted
+    }
 }
 
 #[derive(Default)]
@@ -69,9 +105,18 @@ struct Calls {
     silent_ticks: u32,
     /// When the last silence began.
     unanswered_at: Option<Instant>,
+    shortcut: Calling,
+    /// Set from the opening until the offer has been answered.
+    door: Option<Box<dyn Door>>,
+    has_resender: bool,
 }
 
 impl Calls {
+    fn answered(&mut self, call: u64) -> Option<oneshot::Sender<Result<Frame, RpcError>>> {
+        self.shortcut.end(call, true);
+        self.waiting.remove(&call)
+    }
+
     fn is_settled(&self) -> bool {
         self.waiting.is_empty() && !self.is_doubted
     }
@@ -91,7 +136,7 @@ enum Ending {
 
 impl Outbound {
     pub fn new(network: &Shared, peer: NodeId, traffic_class: TrafficClass) -> Arc<Self> {
-        Arc::new(Self {
+        Arc::new_cyclic(|connection| Self {
             peer,
             traffic_class,
             outbox: Outbox::new(&network.leaving, &network.tasks, traffic_class),
@@ -104,6 +149,11 @@ impl Outbound {
             silent: Notify::new(),
             ponged: Notify::new(),
             heard: AtomicBool::new(false),
+            admission: network.admission.clone(),
+            resender: Arc::new(Resender {
+                connection: connection.clone(),
+                ticker: network.shortcut_tickers.of(traffic_class.caller_pool()),
+            }),
         })
     }
 
@@ -130,21 +180,43 @@ impl Outbound {
         self: &Arc<Self>,
         message_type: u32,
         request: Vec<u8>,
-        cancellable: bool,
+        Conduct { is_cancellable: cancellable, may_overtake }: Conduct,
     ) -> Result<Call<'_>, Vec<u8>> {
         let (sender, reply) = oneshot::channel();
         let mut calls = self.calls.lock();
         calls.last_number += 1;
-        let number = calls.last_number;
+        let may_overtake = may_overtake && calls.ending.is_none() && self.is_open();
+        let in_slot = calls.shortcut.number_for(calls.last_number, request.len());
+        let in_slot = in_slot.filter(|_| may_overtake && self.outbox.lets_pass());
+        let number = in_slot.unwrap_or(calls.last_number);
         match &calls.ending {
             Some(Ending::Idle) => return Err(request),
             Some(Ending::Failed(error)) => drop(sender.send(Err(error.clone()))),
             None => drop(calls.waiting.insert(number, sender)),
         }
         self.note_use(&mut calls);
-        drop(calls);
-        self.outbox.push(seal(request, Kind::Call, message_type, number));
+        if in_slot.is_some() {
+            let departure = calls.shortcut.begin(number, seal(request, Kind::Call, message_type, number));
+            if !std::mem::replace(&mut calls.has_resender, true) {
+                self.resender.ticker.add(Arc::<Resender>::downgrade(&self.resender));
+            }
+            drop(calls);
+            departure.send();
+        } else {
+            let (offer, probe) = if may_overtake { self.seek_shortcut(&mut calls) } else { (None, None) };
+            drop(calls);
+            self.outbox.push(seal(request, Kind::Call, message_type, number));
+            offer.into_iter().for_each(|offer| self.outbox.push(offer));
+            probe.into_iter().for_each(Departure::send);
+        }
         Ok(Call { connection: self, number, cancellable, reply })
+    }
+
+    /// The offer or the probe, if one is due.
+    fn seek_shortcut(&self, calls: &mut Calls) -> (Option<Vec<u8>>, Option<Departure>) {
+        let is_due = calls.shortcut.is_offer_due(|| self.admission.format.get());
+        let door = calls.door.as_ref().filter(|_| is_due);
+        (door.map(|door| seal(unsealed(&door.offer()), Kind::Offer, 0, 0)), calls.shortcut.probe_if_due())
     }
 
     /// Queues a one-way message, unless too much is queued already.
@@ -194,6 +266,7 @@ impl Outbound {
         let waiting = {
             let mut calls = self.calls.lock();
             calls.ending.get_or_insert(Ending::Failed(error.clone()));
+            (calls.shortcut, calls.door) = Default::default();
             std::mem::take(&mut calls.waiting)
         };
         self.outbox.close();
@@ -207,7 +280,12 @@ impl Outbound {
         network: &Shared,
         reader: &mut FrameReader<impl AsyncRead + Unpin>,
     ) -> io::Result<()> {
+        let mut datagrams = None;
         loop {
+            if let Some(frame) = reader.datagram(datagrams.as_ref()).await? {
+                self.take_datagram(network, frame);
+                continue;
+            }
             let frame = reader.next(MESSAGE_BYTES_MAX, || self.heard.store(true, Relaxed)).await?;
             self.heard.store(true, Relaxed);
             match frame.kind {
@@ -219,15 +297,39 @@ impl Outbound {
                     network.received.count(frame.size_bytes());
                     let mut calls = self.calls.lock();
                     calls.is_doubted = false;
-                    let caller = calls.waiting.remove(&frame.call);
+                    let caller = calls.answered(frame.call);
                     drop(calls);
                     if let Some(caller) = caller {
                         let _ = caller.send(Ok(frame));
                     }
                 }
+                Kind::Offer => {
+                    let door = self.calls.lock().door.take();
+                    let Some(Ok(opened)) = door.map(|door| door.open(None)) else { continue };
+                    self.calls.lock().shortcut.open(Arc::clone(datagrams.insert(opened)));
+                    let probe = self.calls.lock().shortcut.probe_if_due();
+                    probe.into_iter().for_each(Departure::send);
+                }
                 kind => return Err(malformed(format!("a {kind:?} frame where replies were due"))),
             }
         }
+    }
+
+    fn take_datagram(&self, network: &Shared, frame: Frame) {
+        let mut calls = self.calls.lock();
+        if frame.kind != Kind::Reply {
+            return calls.shortcut.note_arrival(frame.kind == Kind::Pong);
+        }
+        let Some(caller) = calls.answered(frame.call) else { return };
+        calls.shortcut.note_arrival(false);
+        // It must not hide that the stream is stuck.
+        if !calls.is_doubted && calls.waiting.len() == calls.shortcut.unsecured() {
+            self.heard.store(true, Relaxed);
+        }
+        drop(calls);
+        network.received.count(frame.size_bytes());
+        network.datagrams_received.fetch_add(1, Relaxed);
+        let _ = caller.send(Ok(frame));
     }
 
     /// Ends well when nobody needs the connection, and badly when the peer leaves somebody waiting in silence.
@@ -318,10 +420,11 @@ impl Running {
 
     async fn run(&mut self) {
         // Boxed, so that an open connection does not keep the memory.
-        let Some(Opened { mut reader, writer, claim, is_proven }) = Box::pin(self.open()).await else {
+        let Some(Opened { mut reader, writer, claim, is_proven, door }) = Box::pin(self.open()).await else {
             return;
         };
         let (connection, network) = (&self.connection, &*self.network);
+        connection.calls.lock().door = door;
         connection.opened_at.get_or_init(Instant::now);
         let _ = connection.opened.set(Ok(()));
         let mut upkeep = Dormant::new(async {
@@ -374,6 +477,7 @@ impl Drop for Call<'_> {
         }
         let mut calls = self.connection.calls.lock();
         let was_waiting = calls.waiting.remove(&self.number).is_some();
+        calls.shortcut.end(self.number, false);
         calls.is_doubted |= was_waiting && self.connection.traffic_class.is_for_queries();
         drop(calls);
         if was_waiting && self.cancellable {

@@ -28,6 +28,13 @@ impl<R> ReadAhead<R> {
     }
 }
 
+impl<R: AsyncRead + Unpin> ReadAhead<R> {
+    /// Waits until it has some bytes, or the stream has ended.
+    pub fn poll_fill(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(self).poll_read(context, &mut ReadBuf::new(&mut []))
+    }
+}
+
 impl<R: AsyncRead + Unpin> AsyncRead for ReadAhead<R> {
     fn poll_read(
         self: Pin<&mut Self>,

@@ -12,8 +12,10 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use hexad_model::{Error, NodeId, Result};
+use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_rustls::rustls::{ClientConfig, ServerConfig};
@@ -25,8 +27,9 @@ use super::probing::Probing;
 use super::sockets::{PLAIN_BYTES, SocketMeter, Sockets, TLS_BYTES};
 use super::strangers::Strangers;
 use super::turns::Turns;
+use super::udp::{Ends, UdpDoor};
 use super::{Admission, Answered, Dialer, Names, Network, Stream, TrafficClass};
-use crate::{EnvConfig, Memory, Tasks, ThreadPool};
+use crate::{Descriptors, EnvConfig, Memory, Tasks, ThreadPool};
 
 /// A bit of the first byte. Builds before format 16 hang up on it.
 const PROOF_FOLLOWS: u8 = 0x80;
@@ -56,7 +59,9 @@ impl Network {
         let control = tasks.in_pool(ThreadPool::Control);
         let listener = control.spawn(bind(config.listen.clone())).await.map_err(cannot_listen)?;
         let address = listener.local_addr().map_err(cannot_listen)?;
+        let open_files_max = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into());
         let tcp = Tcp {
+            datagram_sockets: Semaphore::new(Descriptors::Datagrams.limit(open_files_max) as usize).into(),
             own_address: address.ip(),
             tls: Arc::new(config.tls.clone().into()),
             names: Names::default(),
@@ -116,6 +121,7 @@ struct Tcp {
     own_address: IpAddr,
     tls: Arc<parking_lot::Mutex<Option<PeerTls>>>,
     sockets: Arc<Sockets>,
+    datagram_sockets: Arc<Semaphore>,
     turns: Arc<Turns>,
     names: Names,
     admission: Arc<Admission>,
@@ -152,6 +158,7 @@ impl Tcp {
 
     async fn secure(&self, tls: &PeerTls, address: &str, socket: TcpStream) -> io::Result<Stream> {
         let name = tls.name.clone().map_or_else(|| host_name(address), Ok)?;
+        let ends = Ends::of(&socket).ok();
         // Making the future already makes a key.
         let handshake =
             async { TlsConnector::from(tls.client.clone()).connect(name, Metered::tls(socket)).await };
@@ -163,7 +170,7 @@ impl Tcp {
         if tls.is_only_for_tokens && stream.read_u8().await? == u8::from(true) {
             self.admission.trust_format();
         }
-        Ok(encrypted(stream.into(), &self.sockets))
+        Ok(encrypted(stream.into(), ends, self))
     }
 
     async fn resolve(&self, address: &str) -> io::Result<SocketAddr> {
@@ -205,11 +212,11 @@ impl Dialer for Tcp {
             let socket = self.connect(peer, traffic_class.number() | flag).await?;
             let probing = Some(Probing::start(&socket)?);
             let stream = Box::pin(async move {
-                let Some(tls) = tls else { return Ok(plain(socket, &self.sockets)) };
+                let Some(tls) = tls else { return Ok(plain(socket, self)) };
                 match self.secure(&tls, &address, socket).await {
                     // It may have yet to be given the key, or be an old build that a recovery has left out.
                     Err(_) if tls.is_only_for_tokens && !self.admission.demands_proof() => {
-                        Ok(plain(self.connect(peer, traffic_class.number()).await?, &self.sockets))
+                        Ok(plain(self.connect(peer, traffic_class.number()).await?, self))
                     }
                     outcome => outcome,
                 }
@@ -245,32 +252,38 @@ async fn accepted(socket: std::net::TcpStream, has_proof: bool, tcp: Tcp) -> io:
     let socket = TcpStream::from_std(socket)?;
     socket.set_nodelay(true)?;
     let Some(tls) = tcp.tls.lock().clone().filter(|tls| has_proof || !tls.is_only_for_tokens) else {
-        return Ok(plain(socket, &tcp.sockets));
+        return Ok(plain(socket, &tcp));
     };
+    let ends = Ends::of(&socket).ok();
     let mut stream =
         tcp.turns.run(Box::pin(TlsAcceptor::from(tls.server).accept(Metered::tls(socket)))).await?;
     if tls.is_only_for_tokens {
         stream.write_u8(tcp.admission.is_before_proofs().into()).await?;
         stream.flush().await?;
     }
-    Ok(encrypted(stream.into(), &tcp.sockets))
+    Ok(encrypted(stream.into(), ends, &tcp))
 }
 
-fn plain(socket: TcpStream, sockets: &Arc<Sockets>) -> Stream {
+fn plain(socket: TcpStream, tcp: &Tcp) -> Stream {
+    let ends = Ends::of(&socket).ok();
     let (reader, writer) = socket.into_split();
-    metered(reader, writer, sockets.add(PLAIN_BYTES), false)
+    metered(reader, writer, tcp.sockets.add(PLAIN_BYTES), false, ends, tcp)
 }
 
 /// A connection is counted only after its handshake, so that strangers cannot have peers' connections closed.
-fn encrypted(mut stream: TlsStream<Metered<TcpStream, SocketMeter>>, sockets: &Arc<Sockets>) -> Stream {
-    let meter = sockets.add(TLS_BYTES);
+fn encrypted(
+    mut stream: TlsStream<Metered<TcpStream, SocketMeter>>,
+    ends: Option<Ends>,
+    tcp: &Tcp,
+) -> Stream {
+    let meter = tcp.sockets.add(TLS_BYTES);
     stream.get_mut().0.start(meter.another());
     match &mut stream {
         TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(TLS_SEND_BYTES_MAX)),
         TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(TLS_SEND_BYTES_MAX)),
     }
     let (reader, writer) = tokio::io::split(stream);
-    metered(reader, writer, meter, true)
+    metered(reader, writer, meter, true, ends, tcp)
 }
 
 fn metered(
@@ -278,7 +291,15 @@ fn metered(
     writer: impl AsyncWrite + Send + Unpin + 'static,
     meter: SocketMeter,
     is_proven: bool,
+    ends: Option<Ends>,
+    tcp: &Tcp,
 ) -> Stream {
+    let door = ends.and_then(|ends| UdpDoor::new(ends, &tcp.datagram_sockets, meter.another()));
     let writer = Box::new(Metered::frames(writer, meter.another()));
-    Stream { reader: Box::new(Metered::frames(reader, meter)), writer, is_proven }
+    Stream {
+        reader: Box::new(Metered::frames(reader, meter)),
+        writer,
+        is_proven,
+        door: door.map(|it| Box::new(it) as _),
+    }
 }

@@ -18,9 +18,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::TrafficClass::{self, Query};
-use super::frame::{HEADER_BYTES, Kind, decode_reply, encode_request, seal};
+use super::frame::{HEADER_BYTES, Kind, decode_reply, encode_request, seal, unsealed};
 use super::handlers::message_type;
-use super::outbound::Outbound;
+use super::outbound::{Conduct, Outbound};
 use super::{Backing, Message, Network, RpcError};
 use crate::Waiting;
 use crate::waits::without_account;
@@ -144,11 +144,6 @@ fn blaming(peer: NodeId, error: Error) -> Error {
     }
 }
 
-/// A payload behind room for its header.
-fn unsealed(payload: &[u8]) -> Vec<u8> {
-    [&[0; HEADER_BYTES], payload].concat()
-}
-
 impl Network {
     /// Carries the messages of others from now on.
     pub fn carry_for_peers(&self) {
@@ -229,7 +224,7 @@ impl Network {
         if request.len() <= CARRIED_BYTES_MAX {
             let (transit, outer) = (&self.0.transit, encode_request(&carry)?);
             let outer_bytes = outer.len();
-            if let Ok(call) = carrier.call(message_type::<Carry>(), outer, Carry::CANCELLABLE) {
+            if let Ok(call) = carrier.call(message_type::<Carry>(), outer, Conduct::of::<Carry>()) {
                 self.0.sent.count(outer_bytes);
                 drop((carry, request));
                 *transit.awaited.lock().entry((to, carrier.peer)).or_default() += 1;
@@ -276,7 +271,9 @@ impl Network {
             connection.push(seal(frame, Kind::Send, message_type, 0));
             return Ok(Carried::Reply(Bytes::new()));
         }
-        let Ok(call) = connection.call(message_type, frame, matches!(manner, Manner::CancellableCall)) else {
+        let conduct =
+            Conduct { is_cancellable: matches!(manner, Manner::CancellableCall), may_overtake: true };
+        let Ok(call) = connection.call(message_type, frame, conduct) else {
             return Ok(Carried::GivenBack(request));
         };
         drop(request);

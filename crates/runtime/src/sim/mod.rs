@@ -7,6 +7,7 @@
 //! Left out: threads (so no data race can show here), and clocks that differ. Computing takes no time, unless a
 //! test says otherwise with [`World::set_slowness`].
 
+mod datagrams;
 mod delays;
 mod disk;
 mod inode;
@@ -188,6 +189,11 @@ impl World {
     /// Holds up all that goes from one node to the other, in that direction only.
     pub fn cut(&self, from: NodeId, to: NodeId) {
         self.0.switch.set_cut(from, to, true);
+    }
+
+    /// Loses this share of the datagrams, beside what [`World::set_loss`] does, and leaves the streams alone.
+    pub fn set_datagram_loss(&self, probability: f64) {
+        self.0.switch.set_datagram_loss(probability);
     }
 
     pub fn mend(&self, from: NodeId, to: NodeId) {

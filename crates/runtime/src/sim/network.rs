@@ -18,12 +18,14 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use super::World;
+use super::datagrams::End;
 use crate::network::{Answered, Dialer, Stream, TrafficClass};
 use crate::{Memory, Network, Random, Tasks};
 
 /// A writer waits once this much is on its way.
 const WINDOW_BYTES: usize = 1 << 20;
 const RARE_DELAY_CHANCE: f64 = 0.02;
+const DUPLICATE_CHANCE: f64 = 0.01;
 
 #[derive(Clone)]
 pub(super) struct Switch(Arc<Mutex<State>>);
@@ -45,6 +47,7 @@ struct State {
     rare_delay: Duration,
     least_delay: Duration,
     loss: f64,
+    datagram_loss: f64,
     dial_time: Duration,
     slow_dials: usize,
 }
@@ -75,6 +78,7 @@ impl Switch {
             rare_delay: Duration::from_millis(2),
             least_delay: Duration::ZERO,
             loss: 0.0,
+            datagram_loss: 0.0,
             dial_time: Duration::ZERO,
             slow_dials: 0,
         })))
@@ -132,6 +136,23 @@ impl Switch {
 
     pub fn set_loss(&self, probability: f64) {
         self.0.lock().loss = probability;
+    }
+
+    pub fn set_datagram_loss(&self, probability: f64) {
+        self.0.lock().datagram_loss = probability;
+    }
+
+    /// One for each copy of a datagram that will arrive.
+    pub fn datagram_delays(&self) -> Vec<Duration> {
+        let state = self.0.lock();
+        let is_lost = state.random.chance(state.loss.max(state.datagram_loss));
+        let copies = if is_lost { 0 } else { 1 + usize::from(state.random.chance(DUPLICATE_CHANCE)) };
+        (0..copies).map(|_| state.delay()).collect()
+    }
+
+    pub fn passes(&self, from: NodeId, to: NodeId, dialled: (NodeId, NodeId)) -> bool {
+        let state = self.0.lock();
+        !state.is_cut(from, to) && !state.cut_calls.contains(&dialled)
     }
 
     pub fn set_dial_time(&self, time: Duration) {
@@ -202,10 +223,11 @@ impl Dialer for Port {
             let listener = listener.ok_or(io::ErrorKind::ConnectionRefused)?;
             let (our_writer, their_reader) = self.switch.pipe(self.node, to, (self.node, to));
             let (their_writer, our_reader) = self.switch.pipe(to, self.node, (self.node, to));
+            let [our_door, their_door] = End::pair(&self.switch, self.node, to);
             listener.accept(traffic_class, async {
-                Ok(Stream { reader: their_reader, writer: their_writer, is_proven: true })
+                Ok(Stream { reader: their_reader, writer: their_writer, is_proven: true, door: their_door })
             });
-            Ok(Stream { reader: our_reader, writer: our_writer, is_proven: true }.into())
+            Ok(Stream { reader: our_reader, writer: our_writer, is_proven: true, door: our_door }.into())
         })
     }
 }

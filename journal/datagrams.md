@@ -1,0 +1,51 @@
+# Two packets for a call
+
+**Problem.** On [399 machines](runs/where-the-time-goes.md) sending took two thirds of the busy CPU, and a machine was full at about 4,500 packets/s. A query of the varied mix cost about 280 packets, though it needs 54 messages.
+
+## Where the packets went
+
+We captured f51140d6 on 399 local nodes without TLS, with 8 million triples and bands, and named each packet by its first frame. The machine was badly short of cores, so the median query took 275 ms. There were no writes.
+
+| for a query, at 150/s | calls | packets | of those, bare acknowledgements |
+| --- | --- | --- | --- |
+| tasks, text, constants and counts | 29 | 90 | 32 |
+| the snapshot | 4.4 | 13 | 4.6 |
+| **pings for late calls** | **62** | **196** | 71 |
+| the further hop of what was carried, mostly pings | 23 | 74 | 28 |
+| keeping connections open, and watching them | 6.6 | 22 | 8.4 |
+| the rest, mostly what idle nodes send | | 31 | 15 |
+| **all** | | **426** | **159** |
+
+So there were two causes. Every call takes three packets, or four if its reply takes over 40 ms. And nodes that are late get more pings than calls, which makes them later.
+A one-way message takes two packets, so doing without a reply saves little. Cancellations and clean-up took under 3 packets, and only one frame in forty shared a packet.
+
+## The acknowledgements
+
+At 10,000 queries/s a node calls each peer about five times a second.
+
+| way | why not |
+| --- | --- |
+| Delay the acknowledgement, with `TCP_QUICKACK` off. | Linux waits 40 ms at most. By arithmetic the next call comes in time for one in five. |
+| One connection for both directions of a pair. | That makes it one in three. |
+| Send all through a few carriers, whose connections are busy. | Two hops take four packets, unless calls share them. The second hop would have about 60 calls a second. |
+| QUIC. | It acknowledges every reply too. |
+| **A datagram each for request and reply, beside the stream.** | Built. |
+
+[An earlier entry](fewer-round-trips.md) judged that not worth a second transport. But it needs none: [the stream](../crates/runtime/src/network/shortcut.rs) still does the handshake, carries the key, makes good every loss, and decides whether the peer lives.
+
+Our first design was a reliable stream of bytes under the frames, in which each datagram repeats all that is unacknowledged. It keeps the order of messages, but needs a header on every write to TCP.
+Carriers had already taken the order away from queries' calls. So four slots, each with one call, do with one new kind of frame.
+
+`scripts/packets --nodes 99 --triples 2M --rate 250`, with TLS, on six idle cores, one run each. No checked answer was wrong.
+
+| for a query of the varied mix | f51140d6 | with datagrams |
+| --- | --- | --- |
+| packets | 86.6 | **56.2** |
+| bare acknowledgements | 28.6 | 4.7 |
+
+**The price.** A second socket for each connection that is in use. A call that takes over 100 to 250 ms is sent again on the stream, and after two of those in a row the connection goes back to TCP for a second or more.
+
+## The pings
+
+A late call had its node pinged at every look, which is about ten times in 200 ms, although each ping was answered. In a large cluster the next one now waits until the call is three times as old, or for 1 ms for each node.
+The price is that a node which freezes in the middle of a long call is noticed later, by up to 400 ms among 399 nodes.
