@@ -43,6 +43,9 @@ Carriers had already taken the order away from queries' calls. So four slots, ea
 | packets | 86.6 | **56.2** |
 | bare acknowledgements | 28.6 | 4.7 |
 
+At first every small call took datagrams. On six nodes that made a short query 4, 4 and 6% dearer, side by side at 1,200/s without TLS: a busy connection has no bare acknowledgements to save, and datagrams are always encrypted.
+So a connection with a call every 15 ms or oftener keeps to its stream.
+
 **The price.** A second socket for each connection that is in use. A call that takes over 100 to 250 ms is sent again on the stream, and after two of those in a row the connection goes back to TCP for a second or more.
 
 ## The pings

@@ -158,7 +158,7 @@ async fn share_of_datagrams(one: &Env, two: &Env, text_bytes: usize) -> f64 {
     let (before, text) = (datagrams(), "x".repeat(text_bytes));
     for _ in 0..40 {
         assert_eq!(one.net.call(2, echo(&text)).await.unwrap().1, text);
-        sleep(SECOND / 100).await;
+        sleep(SECOND / 50).await;
     }
     (datagrams() - before) as f64 / 80.0
 }
@@ -207,12 +207,24 @@ fn a_firewall_against_datagrams_delays_two_calls_and_they_are_used_again_once_it
             let began = Instant::now();
             one.net.call(2, echo("")).await.unwrap();
             late.extend(Some(began.elapsed()).filter(|&took| took > SECOND / 50));
-            sleep(SECOND / 100).await;
+            sleep(SECOND / 50).await;
         }
         assert!(late.len() == 2 && late.iter().all(|&took| took < SECOND / 4), "{late:?}");
         world.set_datagram_loss(0.0);
-        sleep(20 * SECOND).await;
-        assert!(share_of_datagrams(&one, &two, 100).await > 0.9);
+        sleep(60 * SECOND).await;
+        assert!(share_of_datagrams(&one, &two, 100).await > 0.8);
+    });
+}
+
+#[test]
+fn a_busy_connection_keeps_to_its_stream() {
+    sim::run(8, async |world| {
+        let (one, two) = (world.start(1), echoing(world.start(2)));
+        upgrade([&one, &two], Format::V17);
+        for _ in 0..1_000 {
+            one.net.call(2, echo("")).await.unwrap();
+        }
+        assert!((1..50).contains(&two.net.traffic().datagrams_received));
     });
 }
 

@@ -86,8 +86,8 @@ pub trait Message: Serialize + DeserializeOwned + Send + 'static {
     const IS_BRIEF: bool = false;
     /// Whether it is sent because queries are late. It then borrows their connection, until its own is open.
     const WATCHES_QUERIES: bool = false;
-    /// Whether a call may arrive before what was sent earlier on its connection. A small one then takes a datagram, and so two
-    /// packets in place of three. That does not pay if its reply often takes over 100 ms.
+    /// Whether a call may arrive before what was sent earlier on its connection. On a quiet one, a small call then takes
+    /// datagrams, and so two packets in place of three. That does not pay if its reply often takes over 100 ms.
     const MAY_OVERTAKE: bool = Self::TRAFFIC_CLASS.is_for_queries() || Self::WATCHES_QUERIES;
     /// Whether it and its reply are sent with [named fields](hexad_stored::named), so that they can gain more. Otherwise
     /// they can never change, and nor can any type in them.

@@ -185,9 +185,10 @@ impl Outbound {
         let (sender, reply) = oneshot::channel();
         let mut calls = self.calls.lock();
         calls.last_number += 1;
-        let may_overtake = may_overtake && calls.ending.is_none() && self.is_open();
+        let may_overtake =
+            may_overtake && calls.ending.is_none() && self.is_open() && calls.shortcut.is_quiet();
         let in_slot = calls.shortcut.number_for(calls.last_number, request.len());
-        let in_slot = in_slot.filter(|_| may_overtake && self.outbox.lets_pass());
+        let in_slot = in_slot.filter(|_| may_overtake && self.outbox.may_send());
         let number = in_slot.unwrap_or(calls.last_number);
         match &calls.ending {
             Some(Ending::Idle) => return Err(request),

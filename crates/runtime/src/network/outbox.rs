@@ -54,18 +54,13 @@ struct Queue {
 }
 
 impl Queue {
-    /// Notes that a frame has come, and says whether there is nothing to join it with.
-    fn is_lone(&mut self) -> bool {
+    /// Notes that a frame has come, and gives its sender the writer if the connection is quiet.
+    fn writer_if_quiet(&mut self) -> Option<Writer> {
         let now = Instant::now();
         if self.pushed_at.replace(now).is_some_and(|last| now - last < BURST_GAP) {
             self.gathers_until = now + GATHERING_TIME;
         }
-        self.chunks.is_empty() && now >= self.gathers_until
-    }
-
-    /// Notes that a frame has come, and gives its sender the writer if the connection is quiet.
-    fn writer_if_quiet(&mut self) -> Option<Writer> {
-        let is_quiet = self.is_lone();
+        let is_quiet = self.chunks.is_empty() && now >= self.gathers_until;
         self.writer.take_if(|writer| is_quiet && writer.is_ok())?.ok()
     }
 }
@@ -118,9 +113,9 @@ impl Outbox {
         }
     }
 
-    /// Notes a frame that could take a datagram, and says whether it should.
-    pub fn lets_pass(&self) -> bool {
-        self.tasks.may_run() && self.queue.lock().is_lone()
+    /// A frozen node sends nothing.
+    pub fn may_send(&self) -> bool {
+        self.tasks.may_run()
     }
 
     /// Writes as much of a frame as needs no waiting, and puts the writer back.

@@ -24,6 +24,9 @@ pub(super) const SINCE: Format = Format::V17;
 const SLOTS: usize = 4;
 /// Marks the number of a call that has a slot. Its last bits say which.
 const IN_SLOT: u64 = 1 << 63;
+/// TCP holds an acknowledgement back for 40 ms. Calls that come this often carry nearly all of them, and can share writes.
+const BUSY_GAP: Duration = Duration::from_millis(15);
+const GAPS_AVERAGED: u32 = 16;
 /// A connection that has had fewer calls is not worth a second socket.
 const CALLS_BEFORE_OFFER: u32 = 4;
 /// A request that is this old at a tick is sent again. So a loss costs about the 200 ms that it does with TCP.
@@ -61,6 +64,8 @@ fn slot_of(call: u64) -> Option<usize> {
 #[derive(Default)]
 pub(super) struct Calling {
     calls: u32,
+    /// When the last call came, and a moving average of the time between two.
+    pace: Option<(Instant, Duration)>,
     path: Option<Box<Path>>,
 }
 
@@ -100,6 +105,15 @@ impl Path {
 }
 
 impl Calling {
+    /// Notes a call, and says whether they come seldom enough for datagrams to pay.
+    pub fn is_quiet(&mut self) -> bool {
+        let (now, gap_max) = (Instant::now(), 4 * BUSY_GAP);
+        let average = |(last, usual)| (usual * (GAPS_AVERAGED - 1) + gap_max.min(now - last)) / GAPS_AVERAGED;
+        let usual = self.pace.map_or(gap_max, |pace: (Instant, Duration)| average(pace));
+        self.pace = Some((now, usual));
+        usual > BUSY_GAP
+    }
+
     /// Counts a call that could have taken a datagram, and says whether it is time for the offer. That is so only once.
     pub fn is_offer_due(&mut self, format: impl FnOnce() -> Format) -> bool {
         if self.calls > CALLS_BEFORE_OFFER || (self.calls == CALLS_BEFORE_OFFER && format() < SINCE) {
