@@ -77,7 +77,7 @@ The chains' structures took 79 MB on each of the two shards. On the large shard 
   The rest is six stages, in which no function has over 4%. So even a hop that cost nothing would miss the target, and fewer stages must come next.
 - **Smaller batches,** which fit the processor's second cache, changed nothing: with 8,192 rows in place of 65,536, the root took 51 and 46 ms against 51 and 50, and the star 173 and 180 against 181 and 162.
 - The star now spends 12% on counting its 30 million entries, and the rest on its 4.7 million keys, which pass through a scan, a batch, a list of keys and a list of hits. Going from the class's bitmap straight to the lists would save most of that.
-  A fifth of it is making the list of keys. [A patch](variants/keys-in-registers.patch) should mend that, and passed six differential tests, but was not timed.
+  A fifth of it was making the list of keys, which [has been mended](work-at-size.md).
 - The root still makes a row for each of 1.07 million edges, tests it and counts it, in four passes.
 - **The largest lists do not fit at full size.** By arithmetic a shard of papers has 170 million `reportsOn`, or 680 MB. The blocks are no larger, so lists would save no read from disk.
 - A predicate that is in several graphs gets no lists. While a merge replaces the old runs piece by piece, structures are dropped at each piece, and made again only if they pay for it.

@@ -53,3 +53,36 @@ fn triples(count: usize, random: &mut StdRng) -> String {
     };
     (0..count).map(triple).collect()
 }
+
+/// Low numbers are hubs. `#` is a number.
+const FROM_LISTED_HUBS: &[&str] = &[
+    "SELECT ?k ( COUNT( * ) AS ?n ) { ?b :under * :n# . ?a :p ?b ; :kind ?k } GROUP BY ?k",
+    "SELECT ?a ( COUNT( * ) AS ?n ) { VALUES ?b { :n0 :n# :n# :n44 } ?a :p ?b ; :kind ?k } GROUP BY ?a",
+    "SELECT DISTINCT ?a { VALUES ?b { :n0 :n1 :n# } ?a :p ?b ; a :C }",
+    "SELECT * { VALUES ( ?b ?x ) { ( :n0 1 ) ( :n# UNDEF ) ( :n0 2 ) } ?a ?p ?b . ?c :p ?a }",
+    "SELECT * { VALUES ?b { :n0 :n# } ?a :p ?b OPTIONAL { ?a :kind ?k } }",
+    "SELECT * { VALUES ( ?a ?b ) { ( :n# :n0 ) ( :n2 :n1 ) } ?a :p ?b ; :kind ?k }",
+    "SELECT ( SUM( ?k ) AS ?s ) ( MIN( ?k ) AS ?m ) ( MAX( ?j ) AS ?z ) { VALUES ?b { :n1 :n# } ?a :p ?b ; :kind ?k , ?j }",
+    "SELECT * { VALUES ?b { :n# } ?a :p ?b ; :kind ?k , ?j FILTER( ?k * 2 - 1 > ?j + # - 5 ) }",
+];
+
+#[test]
+fn edges_into_listed_hubs() -> Result<()> {
+    let builder = Cluster::builder().nodes(3).flag("--shards=4").set("scramble_plans", "true");
+    let mut fuzzer = Fuzzer::on(builder)?;
+    let random = &mut StdRng::seed_from_u64(number("HEXAD_FUZZ_SEED", 0) as u64);
+    let into = |hub| String::from_iter((hub..50).step_by(2).map(|from| format!(":n{from} :p :n{hub} . ")));
+    let mut store = store_of(PROLOGUE, &triples(300, random))?;
+    fuzzer.load(&store)?;
+    // Each round makes another hub, which spreads while the queries run.
+    for hub in 0..ROUNDS {
+        let update =
+            format!("{PROLOGUE} DELETE DATA {{ {} }} ; INSERT DATA {{ {} }}", triples(60, random), into(hub));
+        store = fuzzer.check(&update, &store)?.context("the update was not run")?;
+        for query in FROM_LISTED_HUBS.iter().cycle().take(QUERIES_PER_ROUND) {
+            let query = query.replace('#', &random.random_range(0..10).to_string());
+            fuzzer.check(&[PROLOGUE, &query].concat(), &store).context(query)?;
+        }
+    }
+    Ok(())
+}

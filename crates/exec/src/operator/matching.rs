@@ -299,12 +299,14 @@ impl Groups {
             }
         }
         // So it is for a look-up, and all along a star of single values.
-        if batch.len == 1 || matches!(&bound[..], [(_, ids)] if ids.is_sorted_by(|a, b| a < b)) {
-            let key = |row: usize| {
-                bound.iter().for_each(|(position, ids)| template[*position] = ids[row]);
-                template
-            };
-            return ((0..batch.len).map(key).collect(), None);
+        if batch.len == 1 {
+            bound.iter().for_each(|(position, ids)| template[*position] = ids[0]);
+            return (vec![template], None);
+        }
+        if let [(position, ids)] = &bound[..]
+            && ids.is_sorted_by(|a, b| a < b)
+        {
+            return (ids.iter().map(|&id| key_with(template, *position, id)).collect(), None);
         }
         // Stable sorts from the last column to the first.
         let mut columns = bound.iter().rev().map(|(_, ids)| ids);
@@ -319,7 +321,7 @@ impl Groups {
             let mut previous = Id::MAX;
             for (start, id) in rows.iter().map(|&row| ids[row as usize]).enumerate() {
                 if std::mem::replace(&mut previous, id) != id {
-                    keys.push(std::array::from_fn(|i| if i == *position { id } else { template[i] }));
+                    keys.push(key_with(template, *position, id));
                     starts.push(start as u32);
                 }
             }
@@ -358,6 +360,12 @@ impl Groups {
     fn rows_of(&self, key: usize) -> &[u32] {
         &self.rows[self.starts[key] as usize..self.starts[key + 1] as usize]
     }
+}
+
+/// It is put together in registers. Changing the template and then copying it would wait for that write at each row.
+#[inline(always)]
+fn key_with(template: [Id; 3], position: usize, id: Id) -> [Id; 3] {
+    std::array::from_fn(|column| if column == position { id } else { template[column] })
 }
 
 /// The rows that matched, each as many more times as it did. `counts` has that for each key.

@@ -12,7 +12,7 @@ use super::range::Seeks;
 use super::search::Searches;
 use super::statistics::defer_graphs_that_are_named;
 use super::triple::side_of;
-use super::{Fragment, Planner, RequiredProperties};
+use super::{Fragment, Location, Planner, RequiredProperties};
 use crate::dispatch::{Branch, Start};
 use crate::physical::Op;
 
@@ -414,6 +414,17 @@ impl Planner<'_> {
             let rows = fragment.rows * fan_out;
             progress.put(step.fragment, fragment.tested(test, rows, &after), part);
             return Ok(true);
+        }
+
+        if goes_there && fragment.location == Location::Unplaced && !fragment.is_unit() {
+            let rows = fragment.rows * fan_out;
+            match Box::pin(self.match_listed_hubs(fragment, triple, &after)).await? {
+                Ok(found) => {
+                    progress.put(step.fragment, Fragment { rows, ..found }, part);
+                    return Ok(true);
+                }
+                Err(rows) => fragment = rows,
+            }
         }
 
         // A scan for objects alone reads them in order. It also reads them on the shards that have their text, which

@@ -27,6 +27,7 @@ mod group;
 mod guesses;
 mod labels;
 mod late_page;
+mod listed_hubs;
 mod moves;
 mod path_pages;
 mod progress;

@@ -183,6 +183,9 @@ impl Planner<'_> {
         if self.layout.hubs.iter().len() == 0 || self.unplaced_hub_free(&fragment, var) == Some(true) {
             return self.move_home(fragment, var, true, required).await;
         }
+        if let Some(parts) = self.listed_by_objects(&fragment, var) {
+            return Ok(Self::place(fragment, Location::Scattered, |_| parts.clone()));
+        }
         self.run(fragment.trim(required), Route::Object(var)).await
     }
 

@@ -14,7 +14,7 @@ impl Planner<'_> {
         self.hub_state(id) != HubState::Plain
     }
 
-    fn hub_state(&self, id: Id) -> HubState {
+    pub(super) fn hub_state(&self, id: Id) -> HubState {
         self.layout.hubs.state(id, self.layout.commit)
     }
 
