@@ -31,6 +31,8 @@ const WAIT_FOR_BETTER_MAX: Duration = Duration::from_millis(100);
 /// Another replica is asked after this, and a shard is left out after that.
 const ESTIMATE_TIME: Duration = Duration::from_millis(300);
 const ESTIMATE_TIME_MAX: Duration = Duration::from_secs(2);
+/// What a silent shard is taken to have of a range that no other shard has.
+const SILENT_SHARD_ENTRIES: u64 = 10_000_000;
 
 pub(super) struct Keeper {
     worker: Arc<Worker>,
@@ -167,7 +169,7 @@ impl Keeper {
         }
     }
 
-    /// The `questions` agree in [`Question::is_for_stored`]. A shard that does not answer is left out.
+    /// The `questions` agree in [`Question::is_for_stored`]. A shard that does not answer is [made up for](completed).
     async fn count(&self, layout: &Layout, commit: Commit, questions: &[Question]) {
         let (Worker { env, peers, .. }, placement, now) = (&*self.worker, &layout.placement, Instant::now());
         let class = Class::of(ClientKey::of("census"), Duration::ZERO);
@@ -188,9 +190,9 @@ impl Keeper {
             }
         };
         let mut answers = FuturesUnordered::from_iter(placement.shards().iter().map(ask));
-        let (mut tallies, mut is_whole) = (vec![Tally::default(); questions.len()], true);
+        let (mut tallies, mut silent_shards) = (vec![Tally::default(); questions.len()], 0);
         while let Some(answer) = answers.next().await {
-            is_whole &= answer.is_some();
+            silent_shards += u64::from(answer.is_none());
             let Some((bucket, estimates)) = answer else { continue };
             for (tally, (entries, distinct)) in tallies.iter_mut().zip(estimates) {
                 tally.entries += entries;
@@ -199,8 +201,12 @@ impl Keeper {
                     std::cmp::max_by_key(tally.densest, (bucket, entries), |&(at, count)| (count, at));
             }
         }
-        let dated = tallies.into_iter().map(|tally| DatedTally::new(tally, layout.version, is_whole));
         let state = &mut *self.state.lock();
+        let is_whole = silent_shards == 0;
+        for (tally, question) in tallies.iter_mut().zip(questions).filter(|_| !is_whole) {
+            *tally = completed(*tally, silent_shards, state.shelf.get(question).map(|dated| dated.tally));
+        }
+        let dated = tallies.into_iter().map(|tally| DatedTally::new(tally, layout.version, is_whole));
         state.shelf.add(&questions.iter().copied().zip(dated).collect());
         for &question in questions {
             let interest =
@@ -208,4 +214,30 @@ impl Keeper {
             interest.commit = is_whole.then_some(commit);
         }
     }
+}
+
+/// With bands, the silent shards may have all of a range. A count that is too high costs a plan one place to start, whereas one
+/// that is too low has it scan the whole range.
+fn completed(counted: Tally, silent_shards: u64, earlier: Option<Tally>) -> Tally {
+    if let Some(earlier) = earlier {
+        return std::cmp::max_by_key(earlier, counted, |tally| tally.entries);
+    }
+    let (entries, distinct) = match counted.densest.1 {
+        0 => (SILENT_SHARD_ENTRIES, SILENT_SHARD_ENTRIES),
+        entries => (entries, counted.distinct / (counted.entries / entries)),
+    };
+    Tally {
+        entries: counted.entries + silent_shards * entries,
+        distinct: counted.distinct + silent_shards * distinct,
+        ..counted
+    }
+}
+
+#[test]
+fn silent_shards_never_make_a_range_look_short() {
+    let tally = |entries, distinct, densest| Tally { entries, distinct, densest: (0, densest) };
+    let sizes = |tally: Tally| (tally.entries, tally.distinct);
+    assert_eq!(sizes(completed(tally(200, 20, 100), 3, None)), (500, 50));
+    assert_eq!(sizes(completed(tally(0, 0, 0), 3, Some(tally(900, 90, 300)))), (900, 90));
+    assert_eq!(completed(tally(0, 0, 0), 3, None).entries, 3 * SILENT_SHARD_ENTRIES);
 }
