@@ -69,8 +69,12 @@ pub(super) fn split<'a>(
         return Ok(None);
     }
     let grouped = scan.map_or(0, |scan| grouped_within_slices(scan, ops));
-    let (first, rest) =
+    let (first, mut rest) =
         ops.split_at(grouped + ops[grouped..].iter().take_while(|op| takes_any_part(context, op)).count());
+    // Slices repeat one another's rows, and the task's bitmap takes those out for less than shipping them costs.
+    if let Some(Op::Reduce(Reduce { fold: Fold::Nothing, .. })) = first[grouped..].last() {
+        rest = &ops[first.len() - 1..];
+    }
     if physical::size_bytes(ops) > COPIED_OPS_BYTES_MAX {
         return Ok(None);
     }
