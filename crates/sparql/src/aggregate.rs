@@ -6,7 +6,7 @@
 
 use std::cmp::Ordering;
 
-use hexad_model::{Error, Id, Result, Term, TermRef};
+use hexad_model::{Error, Id, Inline, Result, Term, TermRef};
 use serde::{Deserialize, Serialize};
 use spargebra::algebra::AggregateFunction;
 
@@ -239,6 +239,26 @@ impl Accumulator {
             },
         }
         Ok(())
+    }
+
+    /// As [`Self::add`], if `id` is an inline integer that needs no more than a comparison or an addition. It then allocates nothing.
+    #[inline]
+    pub fn try_add_integer(&mut self, id: Id, times: u64) -> bool {
+        let Some(Inline::Integer(value)) = Inline::from_id(id) else { return false };
+        match &mut self.0 {
+            State::ExactTotal { sum: Sum::Short(Number::Integer(sum)), count, .. } => {
+                let Some(total) = sum.checked_add(i128::from(value) * i128::from(times)) else {
+                    return false;
+                };
+                (*sum, *count) = (total, *count + u128::from(times));
+                true
+            }
+            // The ids of integers sort as their values do.
+            State::Extreme { best, is_max, .. } => {
+                id.tag() == best.id.tag() && if *is_max { id <= best.id } else { id >= best.id }
+            }
+            _ => false,
+        }
     }
 
     /// As [`Self::add`], for a `SUM` or an `AVG`.

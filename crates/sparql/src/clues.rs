@@ -5,7 +5,7 @@ use hexad_text::{Clue, Search, Word, words_within};
 use regex_syntax::hir::ClassUnicodeRange;
 
 use crate::eval::{case_variants, required_texts, required_words};
-use crate::{Expr, Function};
+use crate::{Comparison, Expr, Function};
 
 /// Each is sought by itself.
 pub(crate) const ALTERNATIVES_MAX: usize = 8;
@@ -66,6 +66,14 @@ fn clues(filter: &Expr) -> Option<(usize, Vec<Clue>)> {
             all.extend(more);
             (column == other && all.len() <= ALTERNATIVES_MAX).then_some((column, all))
         })?,
+        Expr::Compare(Comparison::Equal, pair) => [[0, 1], [1, 0]].into_iter().find_map(|[ours, other]| {
+            let (column, is_lowered) = source(&pair[ours])?;
+            let text = match &pair[other] {
+                Expr::Call(Function::LCase, operand) => string(operand.first()?)?.to_lowercase(),
+                constant => string(constant)?.to_owned(),
+            };
+            Some((column, vec![clue(&text, is_lowered)?]))
+        }),
         Expr::Call(function @ (Contains | StrStarts | StrEnds | Regex), arguments) => {
             let (column, is_lowered) = source(arguments.first()?)?;
             let text = string(arguments.get(1)?)?;
@@ -101,6 +109,8 @@ fn string(expr: &Expr) -> Option<&str> {
 }
 
 fn clue(text: &str, is_any_case: bool) -> Option<Clue> {
+    // IRIs begin alike, so the end of a long text tells more.
+    let text = &text[text.ceil_char_boundary(text.len().saturating_sub(Clue::BYTES_MAX))..];
     if is_any_case {
         Clue::new(text.chars().take_while(|it| *it != DOT_ABOVE).map(cases))
     } else {

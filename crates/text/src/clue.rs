@@ -2,8 +2,6 @@
 //!
 //! The search is shift-or (Baeza-Yates and Gonnet, 1992). Its steps compose, so a symbol of eight bytes costs what one byte does.
 
-/// With the eight bytes of a symbol, it fills a `u32`.
-const BYTES_MAX: usize = 24;
 const STRIDE_BYTES_MAX: usize = 8;
 
 #[derive(Clone)]
@@ -32,12 +30,15 @@ pub struct Seeker {
 }
 
 impl Clue {
+    /// With the eight bytes of a symbol, it fills a `u32`.
+    pub const BYTES_MAX: usize = 24;
+
     /// For a text that holds some characters in a row, each of which is given with all its spellings. `None` if there are none.
     pub fn new(characters: impl IntoIterator<Item = Vec<char>>) -> Option<Self> {
         let (mut fits, mut doubts, mut len) = ([0u32; 256], [0; 256], 0);
         for spellings in characters {
             let width = spellings.iter().map(|it| it.len_utf8()).min()?;
-            if len + width > BYTES_MAX {
+            if len + width > Self::BYTES_MAX {
                 break;
             }
             for spelling in spellings {

@@ -25,6 +25,8 @@ const FILTERS: &[&str] = &[
     "LANGMATCHES( LANG( ?o ) , 'en' ) || isIRI( ?o )",
     "DATATYPE( ?o ) IN ( :t , xsd:integer )",
     "LANG( ?o ) = 'de' && STRLEN( ?o ) = 1",
+    "STR( ?o ) = '7' || 'http://e/n1' = STR( ?o )",
+    "LCASE( STR( ?o ) ) = LCASE( 'A Long Text 12' )",
 ];
 /// `@` is the pattern.
 const FORMS: &[&str] = &[

@@ -4,7 +4,7 @@ use std::ops::ControlFlow::{Break, Continue};
 
 use hexad_model::{Id, Inline, Result, Term, TermKind};
 use hexad_plan::Var;
-use hexad_sparql::{Comparison, Evaluator, Expr, Function, compare_ids};
+use hexad_sparql::{Arithmetic, Comparison, Evaluator, Expr, Function, compare_ids};
 
 use super::Site;
 use super::by_type::Represented;
@@ -110,6 +110,33 @@ fn test_by_ids(expr: &Expr, batch: &Batch) -> Option<Vec<bool>> {
                 }
                 Some(comparison.holds(compare_ids(a, b)?))
             })
+        }
+        Expr::Compare(comparison, pair) => {
+            let (a, b) = (integers(&pair[0], batch)?, integers(&pair[1], batch)?);
+            Some(a.iter().zip(&b).map(|(a, b)| comparison.holds(a.cmp(b))).collect())
+        }
+        _ => None,
+    }
+}
+
+/// The value of `expr` in each row, if it only adds, subtracts and multiplies integers, and all fit in a word.
+fn integers(expr: &Expr, batch: &Batch) -> Option<Vec<i64>> {
+    let integer =
+        |id: &Id| if let Inline::Integer(value) = Inline::from_id(*id)? { Some(value) } else { None };
+    match expr {
+        Expr::Column(var) => batch.get(*var)?.iter().map(integer).collect(),
+        Expr::Inline(id) => Some(vec![integer(id)?; batch.len]),
+        Expr::Arithmetic(operator, pair) if *operator != Arithmetic::Divide => {
+            let mut values = integers(&pair[0], batch)?;
+            for (value, other) in values.iter_mut().zip(integers(&pair[1], batch)?) {
+                *value = match operator {
+                    Arithmetic::Add => value.checked_add(other),
+                    Arithmetic::Subtract => value.checked_sub(other),
+                    Arithmetic::Multiply => value.checked_mul(other),
+                    Arithmetic::Divide => None,
+                }?;
+            }
+            Some(values)
         }
         _ => None,
     }

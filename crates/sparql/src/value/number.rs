@@ -91,8 +91,10 @@ impl Number {
     pub fn to_double(self) -> f64 {
         match self {
             Self::Integer(value) => value as f64,
-            // Through the spelling, because dividing by the unit would round twice.
-            Self::Decimal(value) => value.to_string().parse().unwrap_or(f64::NAN),
+            // A long one goes through its spelling, because dividing by the unit would round twice.
+            Self::Decimal(value) => {
+                short_as_double(value).unwrap_or_else(|| value.to_string().parse().unwrap_or(f64::NAN))
+            }
             Self::Float(value) => value.into(),
             Self::Double(value) => value,
         }
@@ -232,6 +234,17 @@ fn divide(dividend: I256, divisor: I256) -> Option<I256> {
     (remainder == 0 || is_close_enough()).then_some(quotient)
 }
 
+/// A decimal with nine or three fraction digits at most, if a double holds all its digits. One division then rounds it rightly.
+fn short_as_double(value: Decimal) -> Option<f64> {
+    let units = i128::from_be_bytes(value.to_be_bytes());
+    [(1e9, 1e9), (1e15, 1e3)].into_iter().find_map(|(units_per_digit, digits_per_one): (f64, f64)| {
+        let digits = (units as f64 / units_per_digit).round() as i64;
+        (digits.unsigned_abs() <= 1 << f64::MANTISSA_DIGITS
+            && i128::from(digits) * i128::from(units_per_digit as i64) == units)
+            .then(|| digits as f64 / digits_per_one)
+    })
+}
+
 /// A whole number exactly. A fraction by its shortest spelling, so that 0.1 stays 0.1.
 fn nearest_decimal(value: f64) -> Option<String> {
     value.is_finite().then(|| if value.fract() == 0.0 { format!("{value:.0}") } else { value.to_string() })
@@ -317,5 +330,16 @@ mod decimal_bytes {
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Decimal, D::Error> {
         Deserialize::deserialize(deserializer).map(Decimal::from_be_bytes)
+    }
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #![proptest_config(proptest::test_runner::Config::with_cases(20_000))]
+
+    #[test]
+    fn a_decimal_becomes_the_double_that_its_spelling_does(digits: i64, shift in 0..64u32, scale in 0..16u8) {
+        let number = Number::from_digits(digits >> shift, scale);
+        assert_eq!(number.to_double().to_bits(), number.to_string().parse::<f64>().unwrap().to_bits());
     }
 }

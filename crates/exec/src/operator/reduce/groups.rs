@@ -298,7 +298,10 @@ impl<'a> Groups<'a> {
             && !matches!(function.kind, AggregateKind::GroupConcat { .. })
         {
             for (row, &id) in ids.iter().enumerate() {
-                self.change(slot(row), |accumulator| accumulator.add(id, None, batch.weight(row)))?;
+                let (slot, times) = (slot(row), batch.weight(row));
+                if !self.accumulators[slot].try_add_integer(id, times) {
+                    self.change(slot, |accumulator| accumulator.add(id, None, times))?;
+                }
             }
             return Ok(true);
         }
