@@ -12,6 +12,7 @@
 //!
 //! The few keys that the bitmap cannot speak of, such as other shards' hubs, are *strays*. They are found by a search.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use hexad_model::{BUCKETS, Id, Order, Result};
@@ -20,7 +21,7 @@ use rustc_hash::FxHashMap;
 
 use super::{Derived, Recipe, Room};
 use crate::estimate::{key_at, rank};
-use crate::scan::Request;
+use crate::scan::{Hit, Request};
 use crate::tally::keys_with;
 use crate::{Domain, Matches, Snapshot};
 
@@ -34,6 +35,8 @@ const MERGING_TIMES_MAX: u64 = 8;
 /// A table of so many values stays in the processor's first cache.
 const CODES_MAX: usize = 4096;
 const READ_ROWS: usize = 4096;
+/// Values are copied up to so many at a time, and so many spare ones follow the last.
+const STRIDE_MAX: usize = 16;
 
 pub(crate) struct Lists {
     pub graph: Id,
@@ -89,71 +92,56 @@ macro_rules! with_codes {
 }
 
 impl Lists {
-    /// The word and the bit that stand for an id, if it is of the domain.
-    #[inline(always)]
-    fn place(&self, id: Id) -> (&Word, u64) {
-        let bit = self.domain.position(id).wrapping_sub(self.least_position);
-        (&self.words[(bit / 32).min(self.words.len() as u64 - 1) as usize], bit % 32)
-    }
-
-    #[inline(always)]
-    fn number(&self, id: Id) -> Option<u32> {
-        let (word, bit) = self.place(id);
-        (self.domain.contains(id) & (word.bits >> bit & 1 == 1))
-            .then(|| word.rank + (word.bits & ((1 << bit) - 1)).count_ones())
-    }
-
-    fn stray(&self, id: Id) -> Option<Range<u32>> {
-        let position = self.strays.binary_search_by_key(&id, |(key, _)| *key).ok()?;
-        Some(self.strays[position].1.clone())
-    }
-
-    /// The entries of a key that has this [number](Self::number).
-    #[inline(always)]
-    fn entries(&self, id: Id, number: Option<u32>) -> Range<u32> {
-        match number {
-            Some(number) if self.starts.is_empty() => number..number + 1,
-            Some(number) => self.starts[number as usize]..self.starts[number as usize + 1],
-            None if self.domain.contains(id) => 0..0,
-            None => self.stray(id).unwrap_or_default(),
-        }
-    }
-
-    /// Calls `found` with the position of each key that has entries, and those. There are from one to `N` keys. Unless they are
-    /// neighbours, each read is asked for, for all keys, before any is waited for.
+    /// Appends a hit for each of the `keys` that has entries. There are from one to `N`, and they are the scan's from the `first` on.
+    ///
+    /// Each pass is a short loop without a branch, and asks for what the next will read.
     #[inline]
-    pub fn join<const N: usize>(&self, keys: &[[Id; 3]], mut found: impl FnMut(usize, Range<u32>)) {
-        let [first, last] = [0, keys.len() - 1].map(|key| self.domain.position(keys[key][1]));
-        if last.wrapping_sub(first) < SPARSE_GAP_MIN * keys.len() as u64 {
-            for (position, key) in keys.iter().enumerate() {
-                let entries = self.entries(key[1], self.number(key[1]));
-                if !entries.is_empty() {
-                    found(position, entries);
-                }
-            }
-            return;
+    pub fn join<const N: usize>(&self, keys: &[[Id; 3]], first: u32, hits: &mut Vec<Hit>) {
+        let (domain, least, words) = (self.domain, self.least_position, &self.words[..]);
+        let (beyond, mut bits, mut has_strays) = (32 * (words.len() as u64 - 1), [0; N], false);
+        for (bit, key) in bits.iter_mut().zip(keys) {
+            let is_own = domain.contains(key[1]);
+            *bit =
+                select_unpredictable(is_own, domain.position(key[1]).wrapping_sub(least), beyond).min(beyond);
+            has_strays |= !is_own;
+            prefetch(words.as_ptr().wrapping_add((*bit / 32) as usize), 1);
         }
-        let (values, width) = with_codes!(&self.values, |codes, _decode| (
-            codes.as_ptr().cast::<u8>(),
-            codes.first().map_or(0, size_of_val)
-        ));
-        let mut numbers = [None; N];
-        keys.iter().for_each(|key| prefetch(self.place(key[1]).0, 1));
-        for (number, key) in numbers.iter_mut().zip(keys) {
-            *number = self.number(key[1]);
-            if let Some(start) = number.and_then(|number| self.starts.get(number as usize)) {
-                prefetch(start, 1);
-            }
+        let (mut positions, mut numbers, mut earlier_bits, mut len) = ([0; N], [0; N], [0; N], 0);
+        for (position, bit) in (first..).zip(&bits[..keys.len()]) {
+            let (word, mask) = (words[(bit / 32) as usize], 1u32 << (bit % 32));
+            (positions[len % N], numbers[len % N]) = (position, word.rank);
+            earlier_bits[len % N] = word.bits & (mask - 1);
+            len += usize::from(word.bits & mask != 0);
         }
-        for (position, (number, key)) in numbers.iter().zip(keys).enumerate() {
-            let entries = self.entries(key[1], *number);
-            if !entries.is_empty() {
+        // By itself, so that it is done for several keys at once on a processor that cannot count bits.
+        let numbers = &mut numbers[..len];
+        numbers.iter_mut().zip(&earlier_bits).for_each(|(number, bits)| *number += bits.count_ones());
+
+        let (before, starts) = (hits.len(), &self.starts[..]);
+        let hit = |key, start, end| Hit { key, start, end, block: 0, may_continue: false };
+        let found = positions.iter().zip(&*numbers).map(|(key, number)| (*key, *number));
+        if starts.is_empty() {
+            hits.extend(found.map(|(key, number)| hit(key, number, number + 1)));
+        } else {
+            hits.extend(found.map(|(key, it)| hit(key, starts[it as usize], starts[it as usize + 1])));
+        }
+        let (values, width) =
+            with_codes!(&self.values, |codes, _decode| (codes.as_ptr().cast::<u8>(), size_of_val(&codes[0])));
+        if bits[keys.len() - 1].wrapping_sub(bits[0]) >= SPARSE_GAP_MIN * keys.len() as u64 {
+            for hit in &hits[before..] {
                 // Its first and last line, without a loop whose end could not be predicted.
-                let last = (entries.len() * width).min(CACHE_LINE_BYTES + 1) - 1;
-                let start = values.wrapping_add(entries.start as usize * width);
+                let last = (hit.entries().len() * width).min(CACHE_LINE_BYTES + 1) - 1;
+                let start = values.wrapping_add(hit.start as usize * width);
                 [start, start.wrapping_add(last)].into_iter().for_each(|byte| prefetch(byte, 1));
-                found(position, entries);
             }
+        }
+        if has_strays && !self.strays.is_empty() {
+            for (position, key) in (first..).zip(keys).filter(|(_, key)| !domain.contains(key[1])) {
+                let stray =
+                    self.strays.binary_search_by_key(&key[1], |(id, _)| *id).map(|it| &self.strays[it].1);
+                hits.extend(stray.map(|entries| hit(position, entries.start, entries.end)));
+            }
+            hits[before..].sort_unstable_by_key(|hit| hit.key);
         }
     }
 
@@ -165,14 +153,23 @@ impl Lists {
         }
     }
 
-    /// Adds one to the count of each entry's code.
+    /// Adds one to the count of the code of each of the `hits`' entries.
     #[inline]
-    pub fn count(&self, entries: Range<usize>, counts: &mut [u64]) {
-        match &self.values {
-            Values::Bytes(codes, _) => codes[entries].iter().for_each(|code| counts[usize::from(*code)] += 1),
-            Values::Shorts(codes, _) => {
-                codes[entries].iter().for_each(|code| counts[usize::from(*code)] += 1)
+    pub fn count(&self, hits: &[Hit], counts: &mut [u64]) {
+        fn count<T: Copy + Into<usize>>(codes: &[T], is_column: bool, hits: &[Hit], counts: &mut [u64]) {
+            if is_column {
+                return hits.iter().for_each(|hit| counts[codes[hit.start as usize].into()] += 1);
             }
+            // Hits adjoin in a join of two large predicates.
+            for hits in hits.chunk_by(|a, b| a.end == b.start) {
+                let entries = hits[0].start as usize..hits[hits.len() - 1].end as usize;
+                codes[entries].iter().for_each(|code| counts[(*code).into()] += 1);
+            }
+        }
+        let is_column = self.starts.is_empty() && self.strays.is_empty();
+        match &self.values {
+            Values::Bytes(codes, _) => count(codes, is_column, hits, counts),
+            Values::Shorts(codes, _) => count(codes, is_column, hits, counts),
             Values::Offsets(..) | Values::Whole(_) => unreachable!("they have no codes"),
         }
     }
@@ -190,23 +187,51 @@ impl Lists {
         })
     }
 
-    #[inline(always)]
+    #[inline]
     pub fn extend(&self, entries: Range<usize>, out: &mut Vec<Id>) {
-        let end = out.len() + entries.len();
-        if entries.len() == 1 {
-            return out.push(Id(self.value(entries.start)));
-        }
-        if let Values::Offsets(offsets, least) = &self.values
-            && let Some(offsets) = offsets[entries.start..].first_chunk::<16>()
-            && entries.len() <= offsets.len()
-        {
-            // Copying more than a short list spares a loop whose end could not be predicted.
-            out.extend(offsets.map(|offset| Id(least + u64::from(offset))));
-            return out.truncate(end);
-        }
         with_codes!(&self.values, |codes, decode| out
             .extend(codes[entries].iter().map(|code| decode(*code))));
     }
+
+    /// Appends the rows of some `hits`, which have so many `entries` together.
+    pub fn read(&self, hits: &[Hit], entries: usize, matches: &mut Matches) {
+        with_codes!(&self.values, |codes, decode| match entries.div_ceil(hits.len().max(1)) {
+            ..=2 => read_in_strides::<2, _>(codes, decode, hits, entries, matches),
+            3..=6 => read_in_strides::<8, _>(codes, decode, hits, entries, matches),
+            _ => read_in_strides::<STRIDE_MAX, _>(codes, decode, hits, entries, matches),
+        });
+        matches.columns[3].resize(matches.key.len(), self.graph);
+    }
+}
+
+/// It copies more than a short list has, which spares a loop whose end could not be predicted.
+#[inline(always)]
+fn read_in_strides<const STRIDE: usize, T: Copy>(
+    codes: &[T],
+    decode: impl Fn(T) -> Id,
+    hits: &[Hit],
+    entries: usize,
+    Matches { key: keys, columns: [_, _, values, _], .. }: &mut Matches,
+) {
+    let (mut row, end) = (keys.len(), keys.len() + entries);
+    keys.resize(end + STRIDE, 0);
+    values.resize(end + STRIDE, Id(0));
+    let (to_keys, to_values) = (&mut keys[..], &mut values[..]);
+    for hit in hits {
+        let (len, mut done) = (hit.entries().len(), 0);
+        while done < len {
+            let stride = &codes[hit.start as usize + done..][..STRIDE];
+            to_values[row + done..][..STRIDE]
+                .iter_mut()
+                .zip(stride)
+                .for_each(|(to, code)| *to = decode(*code));
+            to_keys[row + done..][..STRIDE].fill(hit.key);
+            done += STRIDE;
+        }
+        row += len;
+    }
+    keys.truncate(end);
+    values.truncate(end);
 }
 
 /// The lists that can stand in for the first runs of a scan.
@@ -375,9 +400,13 @@ impl Shape {
         if self.keys[0] == self.entries[0] { 0 } else { self.keys[0] + 1 }
     }
 
+    fn values(&self) -> u64 {
+        self.entries[0] + self.entries[1] + STRIDE_MAX as u64
+    }
+
     fn bytes(&self) -> u64 {
         let table = self.codes.as_ref().map_or(0, |codes| codes.len() as u64);
-        let values = self.width() * (self.entries[0] + self.entries[1]);
+        let values = self.width() * self.values();
         8 * (self.words() + table) + 4 * self.starts() + 16 * self.keys[1] + values
     }
 }
@@ -395,7 +424,7 @@ struct Filling {
 
 impl Filling {
     fn new(shape: Shape) -> Self {
-        let (entries, width) = ((shape.entries[0] + shape.entries[1]) as usize, shape.width());
+        let (entries, width) = (shape.values() as usize, shape.width());
         let (words, starts) = (shape.words() as usize, shape.starts() as usize);
         let codes = shape.codes.unwrap_or_default();
         let mut table = vec![Id(0); codes.len()];

@@ -1,9 +1,8 @@
 //! Counting the values of many keys where they lie in [lists](crate::derived::Lists), without making a row of each.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use super::Matches;
+use super::{Hit, Matches};
 use crate::derived::Lists;
 
 /// How often each code of some lists has been passed.
@@ -12,7 +11,7 @@ pub(super) struct Histogram {
     lists: Option<Arc<Lists>>,
     counts: Vec<u64>,
     /// Their sum.
-    pub entries: usize,
+    entries: usize,
 }
 
 impl Histogram {
@@ -20,13 +19,15 @@ impl Histogram {
         size_of_val(&self.counts[..])
     }
 
-    /// The `lists` have codes, and are the same at every call.
-    pub fn add(&mut self, lists: &Arc<Lists>, entries: Range<usize>) {
+    /// The `lists` have codes, and are the same at every call. Returns how many entries the `hits` have.
+    pub fn add(&mut self, lists: &Arc<Lists>, hits: &[Hit]) -> usize {
         if self.lists.is_none() {
             (self.lists, self.counts) = (Some(lists.clone()), vec![0; lists.table().len()]);
         }
-        self.entries += entries.len();
-        lists.count(entries, &mut self.counts);
+        let entries = hits.iter().map(|hit| hit.end - hit.start).sum::<u32>() as usize;
+        self.entries += entries;
+        lists.count(hits, &mut self.counts);
+        entries
     }
 
     /// Appends a row for each value that it has counted, and forgets those.

@@ -167,19 +167,14 @@ impl Layer {
     ) -> Result<bool> {
         let (mut index, end_row) = (self.current, matches.len() + room);
         if let Search::Lists(ListSearch { lists, .. }) = &self.search {
-            let mut adjoining = 0..0;
+            let mut entries = 0;
             while let Some(hit) = self.hits.get(index)
                 && hit.key < end_key
-                && matches.len() + hit.entries().len() <= end_row
+                && entries + hit.entries().len() <= room
             {
-                repeat(&mut matches.key, hit.key, hit.entries().len());
-                if let Some(ended) = adjoin(&mut adjoining, hit.entries()) {
-                    lists.extend(ended, &mut matches.columns[2]);
-                }
-                index += 1;
+                (index, entries) = (index + 1, entries + hit.entries().len());
             }
-            lists.extend(adjoining, &mut matches.columns[2]);
-            matches.columns[3].resize(matches.key.len(), lists.graph);
+            lists.read(&self.hits[self.current..index], entries, matches);
         }
         while let (Search::Run(search), Some(first)) = (&self.search, self.hits.get(index)) {
             let block = &search.visits[usize::from(first.block)].block;
@@ -218,15 +213,10 @@ impl Layer {
         if lists.table().is_empty() {
             return Ok(0);
         }
-        let (mut index, mut adjoining, before) = (self.current, 0..0, histogram.entries);
-        while let Some(hit) = self.hits.get(index).filter(|hit| hit.key < end_key) {
-            if let Some(ended) = adjoin(&mut adjoining, hit.entries()) {
-                histogram.add(lists.shared(), ended);
-            }
-            index += 1;
-        }
-        histogram.add(lists.shared(), adjoining);
-        self.move_to(request, index).map(|()| histogram.entries - before)
+        let hits = &self.hits[self.current..];
+        let hits = &hits[..hits.partition_point(|hit| hit.key < end_key)];
+        let entries = histogram.add(lists.shared(), hits);
+        self.move_to(request, self.current + hits.len()).map(|()| entries)
     }
 
     /// The last quad that can be taken now, unless that is all of the current key and at most `room` entries.
@@ -326,16 +316,6 @@ impl Layer {
         self.last_graph = rows.last_graph;
         Ok(rows.has_tombstones)
     }
-}
-
-/// Adds `next` to `range` if it follows at once, as all do in a join of two large predicates. Otherwise gives the old range.
-#[inline(always)]
-fn adjoin(range: &mut Range<usize>, next: Range<usize>) -> Option<Range<usize>> {
-    if range.end != next.start {
-        return Some(std::mem::replace(range, next));
-    }
-    range.end = next.end;
-    None
 }
 
 /// Whether `entries` are all visible inserts of different quads.

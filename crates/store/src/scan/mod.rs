@@ -31,6 +31,7 @@ use interleave::Interleaved;
 use layer::{Layer, Room};
 pub use matches::Matches;
 use matches::MergeBuffers;
+pub(crate) use search::Hit;
 
 /// The caller's columns start with room for this many rows for each key, and grow by this factor.
 const RESERVED_ROWS_PER_KEY: usize = 16;

@@ -19,7 +19,7 @@ const LISTED_KEYS: usize = 128;
 
 /// Entries that match one key. There is at least one.
 #[derive(Clone, Copy)]
-pub(super) struct Hit {
+pub(crate) struct Hit {
     /// The key's position among those of the scan.
     pub key: u32,
     /// Positions in a block, in adjacency lists or in a memtable.
@@ -176,9 +176,7 @@ impl ListSearch {
         while hits.is_empty() && self.next_key < keys.len() {
             let first = self.next_key;
             self.next_key = keys.len().min(first + LISTED_KEYS);
-            self.lists.join::<LISTED_KEYS>(&keys[first..self.next_key], |position, Range { start, end }| {
-                hits.push(Hit { key: (first + position) as u32, start, end, block: 0, may_continue: false });
-            });
+            self.lists.join::<LISTED_KEYS>(&keys[first..self.next_key], first as u32, hits);
         }
     }
 }
