@@ -133,8 +133,8 @@ impl Table {
         numbers
     }
 
-    /// If it has few keys of one column, adds one to the count of each row's key that it finds at the first try, and returns the
-    /// other rows. The counts are far from overflowing.
+    /// If it has few keys of one column, adds one to the count of each row's key that it has, and returns the other rows.
+    /// The counts are far from overflowing.
     pub fn count_known(&self, batch: &Batch, counts: &mut [u64]) -> Option<Vec<u32>> {
         let [var] = self.vars[..] else { return None };
         if self.slots.is_empty()
@@ -148,8 +148,11 @@ impl Table {
             let number = self.slots[self.first_slot(mix(0, id))] as u32 as usize;
             if self.keys.get(number) == Some(&id) {
                 counts[number] += 1;
-            } else {
-                unknown.push(row);
+                continue;
+            }
+            match self.slots[self.probe(mix(0, id), |number| self.keys[number] == id)] {
+                EMPTY => unknown.push(row),
+                slot => counts[slot as u32 as usize] += 1,
             }
         }
         Some(unknown)
