@@ -248,7 +248,9 @@ impl<'a> Model<'a> {
                 && !shared.contains(&column.var)
             {
                 shared.push(column.var);
-                combinations *= values(ours, theirs);
+                // Each side has allowed for a filter on it, which is applied only once.
+                let passing = if ours.filtered && theirs.filtered { FILTER_SELECTIVITY } else { 1.0 };
+                combinations *= values(ours, theirs) * passing;
             }
         }
         let rows = pairs(a.rows, b.rows, combinations);

@@ -241,6 +241,16 @@ mod tests {
         assert_ne!(first.map(|step| step.action), Some(Action::Extend { atom: 1 }), "{steps:?}");
     }
 
+    /// `?a :p ?b . ?c :q ?b FILTER(?b != ?x)`, and a dear pattern on `?c`.
+    #[test]
+    fn a_scan_is_not_taken_to_apply_a_filter_again() {
+        let (mut few, mut many) = (anchor(0, 700.0), Atom { rows: NODES, ..edge(1, 0) });
+        (few.columns[0].filtered, many.columns[1].filtered) = (true, true);
+        let dear = Atom { rows: 1e4 * NODES, access: Access::Nested, ..edge(1, 2) };
+        let steps = steps(&[few, many, dear], Spread { shards: 2, nodes: 2 });
+        assert!(steps.iter().all(|step| !matches!(step.action, Action::Join { .. })), "{steps:?}");
+    }
+
     /// A path with `*` is given a huge size, so that no plan starts from it.
     #[test]
     fn rows_are_not_expected_to_vanish_after_a_path() {
