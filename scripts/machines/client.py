@@ -4,6 +4,7 @@ import argparse
 import json
 import lzma
 import os
+import random
 import subprocess
 import time
 import urllib.parse
@@ -166,12 +167,14 @@ def watch(kit: Kit, args: argparse.Namespace) -> None:
 
 def run_step(kit: Kit, name: str, rate: int, options: list[str]) -> dict[str, Any]:
     """Runs `hexad bench` through all ready nodes, and gives its figures. It saves the answers for `check`."""
-    endpoints = ",".join(ask_all(kit, "/ready", timeout=READY_SECONDS))
+    # A request that fails over goes to the next of them, which should not always lie in the same zone.
+    ready_nodes = list(ask_all(kit, "/ready", timeout=READY_SECONDS))
+    endpoints = ",".join(random.sample(ready_nodes, len(ready_nodes)))
     prefix, began, before = kit.out / f"{name}-{rate}", time.time(), os.times()
     words = ["bench", f"--triples={kit.triples}", f"--endpoint={endpoints}", "--clients=300", "--check=20"]
     words += ["--param=timing=true"]
     words += [f"--record={kit.work / 'writes'}", f"--save-answers={kit.work / 'answers'}"]
-    words += [f"--rate={rate}", f"--out={prefix}", f"--traffic-seed={int(began)}", *options]
+    words += [f"--rate={rate}", f"--out={prefix}", f"--traffic-seed={random.randrange(1000, 10**9)}", *options]
     with open(f"{prefix}.txt", "w") as log:
         status = subprocess.run(kit.command(*words), stdout=log, stderr=log, check=False).returncode
         after = os.times()
@@ -189,7 +192,7 @@ def run_step(kit: Kit, name: str, rate: int, options: list[str]) -> dict[str, An
 
 
 def bench(kit: Kit, args: argparse.Namespace) -> None:
-    """Runs `hexad bench` once, with any words after --."""
+    """Runs `hexad bench` once, with any words after --. Further clients add their queries with `--write-rate 0`."""
     run_step(kit, args.name, args.rate, args.options)
 
 
