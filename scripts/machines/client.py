@@ -192,7 +192,7 @@ def run_step(kit: Kit, name: str, rate: int, options: list[str]) -> dict[str, An
 
 
 def bench(kit: Kit, args: argparse.Namespace) -> None:
-    """Runs `hexad bench` once, with any words after --. Further clients add their queries with `--write-rate 0`."""
+    """Runs `hexad bench` once, with any words after --. Further clients add their queries with `--beside-another`."""
     run_step(kit, args.name, args.rate, args.options)
 
 

@@ -122,6 +122,9 @@ pub struct BenchArgs {
     /// Adds the sampled answers to this file, unchecked, for --check-saved. Writes are still audited.
     #[arg(long, value_name = "FILE", requires = "record")]
     pub save_answers: Option<PathBuf>,
+    /// Adds queries to a run on another machine, which does the writing. Only that run can check its answers' rows.
+    #[arg(long)]
+    pub beside_another: bool,
     /// Checks the answers that --save-answers has put in this file, and sends nothing.
     #[arg(long, value_name = "FILE", requires = "record", conflicts_with = "save_answers")]
     pub check_saved: Option<PathBuf>,
@@ -228,7 +231,8 @@ impl BenchArgs {
     }
 
     pub(crate) fn pace(&self) -> Option<Pace> {
-        (self.write_rate > 0).then_some(Pace::TriplesPerSecond(self.write_rate as f64))
+        (self.write_rate > 0 && !self.beside_another)
+            .then_some(Pace::TriplesPerSecond(self.write_rate as f64))
     }
 
     pub(crate) fn duration(&self) -> Duration {

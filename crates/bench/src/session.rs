@@ -100,6 +100,9 @@ impl Session {
             numbers: if args.numbers_by_value { Numbers::ByValue } else { Numbers::Exact },
         };
         let session = Session { args, graph, client, readers, writers, dice, names_commits };
+        if session.args.beside_another {
+            return Ok(session);
+        }
         let mut verdict = Verdict::default();
         session.audit(&mut verdict).await?;
         verdict.suspects.truncate(1);
@@ -205,7 +208,7 @@ impl Session {
         // An answer that names no commit cannot be checked while writes go on: it is asked again afterwards.
         let check_afterwards = pace.is_some() && !self.names_commits;
         let sampling = match self.args.check {
-            _ if check_afterwards => Sampling::PerShape(0),
+            _ if check_afterwards || self.args.beside_another => Sampling::PerShape(0),
             Some(count) => Sampling::PerShape(count.into()),
             None if self.graph.triples() <= CHECK_ALL_TRIPLES => Sampling::All,
             None => Sampling::PerShape(CHECKS_PER_SHAPE),

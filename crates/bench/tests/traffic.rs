@@ -355,6 +355,15 @@ fn saved_answers_of_several_runs_are_checked_later() {
 }
 
 #[test]
+fn a_run_beside_another_needs_no_record_of_its_writes() {
+    let rig = Rig::start(Quirk::None);
+    rig.run("").unwrap();
+    assert!(rig.run("").unwrap_err().contains("does not hold this graph"));
+    let report = rig.run("--beside-another").unwrap();
+    assert!(number(&report, "/queries/count") > 0.0 && report["writes"].is_null());
+}
+
+#[test]
 fn an_old_snapshot_voids_the_run() {
     Rig::start(Quirk::ServesAnOldSnapshot).expect_void("had been seen before it was asked");
 }
