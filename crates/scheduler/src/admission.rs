@@ -235,6 +235,9 @@ impl Admission {
         if self.is_too_long_after_outage(estimate, measured) && scheduler.shares_cores() {
             return Err(Error::Overloaded("an outage has just ended, and queries wait for a core".into()));
         }
+        if measured > WAIT_MAX {
+            self.tolerance.note_long_waits(scheduler.recent_waits().long_waits_lasted());
+        }
         self.admit(estimate, measured)
     }
 
@@ -404,6 +407,30 @@ fn queues_are_kept_short_for_some_seconds_after_an_outage() {
         assert!(!is_let_in());
         sleep(CONGESTION_TIME_MAX).await;
         assert!(is_let_in());
+    });
+}
+
+#[test]
+fn a_node_that_is_seldom_asked_refuses_once_the_queries_of_others_have_long_been_waiting() {
+    hexad_runtime::sim::run(0, async |world| {
+        let (env, cost) = (world.start(1), 100 * MORSEL);
+        let (admission, scheduler) = (Admission::new(&env), Scheduler::new(&env));
+        admission.record(0, cost);
+        // One query enters here, after some seconds of tasks for other nodes' queries, which have `waited`.
+        let is_let_in = async |seconds: u32, waited: Duration| {
+            for task in 0..100 * seconds {
+                let class = Class::of(ClientKey::of(&format!("client {}", task % 50)), cost);
+                scheduler.recent_waits().record(class, waited, Instant::now() - waited);
+                sleep(10 * MORSEL).await;
+            }
+            let estimate = admission.estimate(ClientKey::default(), 0, 1, Instant::now());
+            admission.decide(&estimate, Duration::ZERO, &scheduler).is_ok()
+        };
+        sleep(2 * WAIT_MAX).await;
+        assert!(is_let_in(3, 2 * WAIT_MAX).await, "a backlog may still drain");
+        assert!(!is_let_in(3, 2 * WAIT_MAX).await);
+        assert!(is_let_in(8, Duration::ZERO).await);
+        assert!(is_let_in(3, 2 * WAIT_MAX).await, "calm time earns the tolerance back");
     });
 }
 

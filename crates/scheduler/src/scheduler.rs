@@ -223,6 +223,10 @@ impl Scheduler {
         self.0.recent_waits.get(class)
     }
 
+    pub(crate) fn recent_waits(&self) -> &RecentWaits {
+        &self.0.recent_waits
+    }
+
     /// How long short queries wait for cores, if they have lately come to wait so long that other work should give way.
     pub fn congestion(&self) -> Option<Duration> {
         self.0.recent_waits.congestion.delay()

@@ -116,6 +116,12 @@ impl Tolerance {
         }
     }
 
+    /// Notes that the zone's queries have had long waits for this long. Among hundreds of nodes, too few enter here to show that.
+    pub fn note_long_waits(&self, lasted: Duration) {
+        let state = &mut *self.0.lock();
+        state.backlog_time = state.backlog_time.max(lasted.min(BACKLOG_TIME_MAX));
+    }
+
     pub fn count_refusal(&self) {
         self.0.lock().refused += 1.0;
     }

@@ -21,7 +21,7 @@ use tokio::time::Instant;
 use crate::congestion::Congestion;
 use crate::peers::faded;
 use crate::tuning::{
-    CLIENTS_SAMPLED, CROWD_MIN, FLOOD_HARM_HALF_LIFE, LONG_QUERY, MORSEL, SAMPLES_AVERAGED,
+    CALM_WINDOW, CLIENTS_SAMPLED, CROWD_MIN, FLOOD_HARM_HALF_LIFE, LONG_QUERY, MORSEL, SAMPLES_AVERAGED,
     SHORT_WAIT_HALF_LIFE, SHORT_WAIT_MAX, TIMEOUT_MIN, WAIT_MAX,
 };
 use crate::{Class, ClientKey};
@@ -47,6 +47,8 @@ struct Classes {
     averages: FxHashMap<Class, Wait>,
     /// For each level, the latest job of each of the last [`CLIENTS_SAMPLED`] clients, oldest first. Floods are left out.
     latest: FxHashMap<u8, Vec<(ClientKey, Wait)>>,
+    /// When a crowd began to wait for over [`WAIT_MAX`], and when it last did.
+    long_waits: Option<(Instant, Instant)>,
 }
 
 #[derive(Clone, Copy)]
@@ -89,6 +91,18 @@ impl Classes {
             latest.remove(0);
         }
         latest.push((class.client, Wait { length: sample, noted_at: now }));
+        // Long queries take turns, and may wait that long on a calm cluster.
+        if sample > WAIT_MAX
+            && class != Class::background(class.client)
+            && self.crowds_wait(class, now) > WAIT_MAX
+        {
+            self.long_waits = Some((now - self.long_waits_lasted(now), now));
+        }
+    }
+
+    fn long_waits_lasted(&self, now: Instant) -> Duration {
+        let going_on = self.long_waits.filter(|&(_, last)| now - last <= CALM_WINDOW);
+        going_on.map(|(first, _)| now - first).unwrap_or_default()
     }
 
     fn average(&self, class: Class, now: Instant) -> Duration {
@@ -97,10 +111,14 @@ impl Classes {
 
     /// The longer of the class's own average, and of what [`CROWD_MIN`] clients have just waited at its level.
     fn wait(&self, class: Class, now: Instant) -> Duration {
+        self.average(class, now).max(self.crowds_wait(class, now))
+    }
+
+    fn crowds_wait(&self, class: Class, now: Instant) -> Duration {
         let mut waits = [Duration::ZERO; CLIENTS_SAMPLED];
         let latest = self.latest.get(&class.level).into_iter().flatten();
         waits.iter_mut().zip(latest).for_each(|(wait, (_, other))| *wait = other.left_at(now));
-        self.average(class, now).max(*waits.select_nth_unstable(CLIENTS_SAMPLED - CROWD_MIN).1)
+        *waits.select_nth_unstable(CLIENTS_SAMPLED - CROWD_MIN).1
     }
 }
 
@@ -151,6 +169,11 @@ impl RecentWaits {
             add_to(&self.beside_floods, FLOOD_HARM_HALF_LIFE);
         }
         self.classes.lock().record(class, sample, now);
+    }
+
+    /// For how long many clients' queries have been waiting for over [`WAIT_MAX`], wherever they entered.
+    pub fn long_waits_lasted(&self) -> Duration {
+        self.classes.lock().long_waits_lasted(Instant::now())
     }
 
     /// Unlike [`RecentWaits::get`], it shows waits that are far too short to refuse a query for.
