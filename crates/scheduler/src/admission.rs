@@ -181,7 +181,12 @@ impl Admission {
         let time_max = (deadline - Instant::now()) / 2;
         let backoff = Self::backoff(held_up).min(time_max);
         if !backoff.is_zero() {
-            sleep(backoff).await;
+            // An election leaves few queries, and those need not wait beside free cores.
+            tokio::select! {
+                biased;
+                turn = self.backlog.early_turn(), if !is_backlog() => return turn,
+                () = sleep(backoff) => {}
+            }
         }
         if !is_backlog() {
             return None;
@@ -487,6 +492,21 @@ fn the_backlog_of_an_outage_takes_turns_but_waits_for_no_long_query() {
         assert_eq!(starts(OUTAGE_MIN, 100).await, [0, 100, 200]);
         assert_eq!(starts(OUTAGE_MIN, 9_000).await, [0, 1_500, 1_500]);
     });
+}
+
+#[test]
+fn queries_that_waited_out_an_election_start_as_soon_as_a_core_is_free() {
+    hexad_runtime::sim::run(0, async |world| {
+        let (admission, began) = (Admission::new(&world.start(1)), Instant::now());
+        let query = async |_| {
+            let _turn = admission.wait_for_turn(QUEUE_DELAY_MAX + 500 * MS, began + 10 * TURN_WAIT_MAX).await;
+            let start = began.elapsed();
+            sleep(100 * MS).await;
+            start.as_millis()
+        };
+        assert_eq!(futures::future::join_all((0..5).map(query)).await, [0, 100, 200, 250, 250]);
+    });
+    const MS: Duration = Duration::from_millis(1);
 }
 
 #[test]

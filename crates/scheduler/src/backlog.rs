@@ -43,6 +43,11 @@ impl Backlog {
         *self.overflowed_at.lock() >= Some(time)
     }
 
+    /// A turn for a query that has only waited out an election. It says nothing of a backlog's size.
+    pub async fn early_turn(&self) -> Option<SemaphorePermit<'_>> {
+        self.turns.acquire().await.ok()
+    }
+
     pub async fn turn(&self) -> Option<SemaphorePermit<'_>> {
         let (waiters, asked_at) = (self.waiters.clone(), Instant::now());
         let others = || Arc::strong_count(&waiters) - 2;
