@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
-use hexad_model::{Commit, NodeId};
+use hexad_model::{Commit, CommitNumber, NodeId};
 use hexad_node::recovery::Plan;
 use hexad_runtime::sim::World;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -39,6 +39,12 @@ enum Counting {
 fn lacked_buckets(reason: &str) -> BTreeSet<u16> {
     let buckets = |rest: &str| rest[..4].parse::<u16>().unwrap()..rest[5..9].parse().unwrap();
     reason.split("no surviving replica of shard ").skip(1).flat_map(buckets).collect()
+}
+
+/// The number of the commit that a recovery's `reason` says those shards cannot reach.
+fn target_in(reason: &str) -> Option<CommitNumber> {
+    let (number, _) = reason.split_once(" can reach commit ")?.1.split_once(':')?;
+    number.parse().ok().map(CommitNumber)
 }
 
 fn check_counting(
@@ -93,6 +99,13 @@ fn check_counting(
         };
         let lacked = lacked_buckets(&reason);
         if counting == Counting::EachShard && !lacked.is_empty() && zone.iter().any(has_noted) {
+            // Its other shards are known to reach only the commit that the planner aimed at.
+            let due = newest.and_then(|log| log.layouts.last()).map(|it| it.timeline.number_of(acknowledged));
+            if due.is_none() || target_in(&reason) < due {
+                return Err(format!(
+                    "{zone:?} has noted commit {due:?}, but aims at an earlier one: {reason}"
+                ));
+            }
             partial.push(lacked);
         }
         has_lost_one |= is_destroyed(&zone, &reason);
