@@ -41,8 +41,7 @@ impl Metrics {
         for status in ["429", "500", "503", "504"] {
             responses.with_label_values(&[status]);
         }
-        let steps =
-            HistogramOpts::new("hexad_write_step_seconds", "What writes that entered here waited for.");
+        let steps = HistogramOpts::new("hexad_write_step_seconds", "What writes waited for here.");
         let write_steps =
             HistogramVec::new(steps.buckets(DURATION_BUCKETS_SECONDS.into()), &["step"]).expect(WELL_FORMED);
         let observed = write_steps.clone();

@@ -19,9 +19,9 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::WriteRequest;
 use super::cache::TermCache;
 use super::stragglers::Stragglers;
+use super::{WriteRequest, WriteSteps};
 use crate::Replicas;
 
 /// With more shards than this, look-ups go through relays.
@@ -109,13 +109,17 @@ pub(crate) struct Dictionary {
     slow_relays: Stragglers,
     /// When each shard last took a write without asking for a pause.
     all_clear: Mutex<FxHashMap<ShardId, Instant>>,
+    pub steps: WriteSteps,
 }
 
 impl Dictionary {
     pub fn start(env: &Env, zone: &str, log: &Log, peers: &Peers, replicas: &Replicas) -> Arc<Self> {
         let (handler_env, handler_log, replicas) = (env.clone(), log.clone(), replicas.clone());
+        let steps = WriteSteps::default();
+        let handler_steps = steps.clone();
         env.net.handle(move |_, request| {
-            answer(handler_env.clone(), handler_log.clone(), replicas.clone(), request)
+            let found = answer(handler_env.clone(), handler_log.clone(), replicas.clone(), request);
+            handler_steps.clone().time("terms_of_shard", found)
         });
         let dictionary = Arc::new(Self {
             node: env.node,
@@ -127,18 +131,20 @@ impl Dictionary {
             slow_replicas: Stragglers::default(),
             slow_relays: Stragglers::default(),
             all_clear: Mutex::default(),
+            steps,
         });
         let relay = dictionary.clone();
-        env.net.handle(move |_, question: Question| {
-            let relay = relay.clone();
-            async move { relay.ask_shards(&relay.log.layout().placement, &question).await }
-        });
+        env.net.handle(move |_, question: Question| relay.clone().answer_as_relay(question));
         let relay = dictionary.clone();
         env.net.handle(move |_, QuestionAfterErasure(question, erased_at)| {
-            let (relay, question) = (relay.clone(), Question { erased_at, ..question });
-            async move { relay.ask_shards(&relay.log.layout().placement, &question).await }
+            relay.clone().answer_as_relay(Question { erased_at, ..question })
         });
         dictionary
+    }
+
+    async fn answer_as_relay(self: Arc<Self>, question: Question) -> Result<Found> {
+        let layout = self.log.layout();
+        self.steps.clone().time("terms_of_group", self.ask_shards(&layout.placement, &question)).await
     }
 
     pub fn forget_terms(&self) {
