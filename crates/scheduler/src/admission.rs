@@ -182,9 +182,10 @@ impl Admission {
         let backoff = Self::backoff(held_up).min(time_max);
         if !backoff.is_zero() {
             // An election leaves few queries, and those need not wait beside free cores.
+            let early_turn = async { self.backlog.early_turn().await.filter(|_| !is_backlog()) };
             tokio::select! {
                 biased;
-                turn = self.backlog.early_turn(), if !is_backlog() => return turn,
+                Some(turn) = early_turn, if !is_backlog() => return Some(turn),
                 () = sleep(backoff) => {}
             }
         }
