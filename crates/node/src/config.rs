@@ -73,6 +73,8 @@ pub struct Settings {
     pub demand_window: Duration,
     /// Merges write files of a 64th of their shard, and at most 256 MiB, but of at least this size.
     pub piece_bytes_min: u64,
+    /// From this many shards on, each replica keeps a copy of the text of its subjects' triples.
+    pub star_files_shards_min: usize,
     /// How fast one node sends files to replicas that are being built, unless its queries are waiting.
     pub copy_bytes_per_second: u64,
     /// How fast one node re-reads its own files in search of corruption.
@@ -121,6 +123,7 @@ impl Default for Settings {
             extra_replicas_from_ms: 20,
             demand_window: Duration::from_secs(15),
             piece_bytes_min: hexad_store::PIECE_BYTES_MIN,
+            star_files_shards_min: 12,
             copy_bytes_per_second: 256 << 20,
             scrub_bytes_per_second: 2 << 20,
             flush_interval: Duration::from_secs(30),

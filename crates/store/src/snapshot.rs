@@ -13,6 +13,7 @@ use crate::entry::Key;
 use crate::memtable::Memtable;
 use crate::run::{IndexRun, Runs};
 use crate::scan::Request;
+use crate::stars::StarFiles;
 use crate::store::Layers;
 use crate::tally::KeptCounts;
 use crate::{Estimate, Matches, Scan};
@@ -37,6 +38,7 @@ pub(crate) struct View {
     pub memory: Memory,
     pub kept_counts: Arc<KeptCounts>,
     pub shelf: Arc<Shelf>,
+    pub stars: Arc<StarFiles>,
 }
 
 impl View {

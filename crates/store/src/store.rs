@@ -19,6 +19,7 @@ use crate::piece::RUN_EXTENSION;
 use crate::purge::{Hidden, Purged};
 use crate::run::Runs;
 use crate::snapshot::View;
+use crate::stars::StarFiles;
 use crate::tally::KeptCounts;
 use crate::unlisted::Unlisted;
 use crate::{Cache, Retained, Snapshot};
@@ -88,6 +89,7 @@ pub struct ShardStore {
     pub(crate) cache: Cache,
     pub(crate) kept_counts: Arc<KeptCounts>,
     pub(crate) shelf: Arc<Shelf>,
+    pub(crate) stars: Arc<StarFiles>,
     pub(crate) next_run_number: AtomicU64,
     pub(crate) before_sync: Option<BeforeSync>,
     /// See [`ShardStore::set_shares_files`].
@@ -180,6 +182,7 @@ impl ShardStore {
             cache: cache.clone(),
             kept_counts: Arc::new(KeptCounts::new(cache)),
             shelf: Arc::new(Shelf::new(cache)),
+            stars: Arc::default(),
             next_run_number: manifest.next_run_number.into(),
             before_sync: None,
             shares_files: false.into(),
@@ -383,6 +386,7 @@ impl ShardStore {
             horizon,
             kept_counts: self.kept_counts.clone(),
             shelf: self.shelf.clone(),
+            stars: self.stars.clone(),
             layers,
             overlays: Vec::new(),
             clears,

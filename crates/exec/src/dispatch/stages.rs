@@ -54,7 +54,7 @@ pub(super) struct Tally {
 
 impl Tally {
     pub fn add(&mut self, report: Report, context: &Context, output: &Output, ending: &mut Ending) {
-        report.texts.into_iter().for_each(|(ids, terms)| context.brought_text.lock().add(ids, terms));
+        report.texts.into_iter().for_each(|(ids, terms)| context.state.brought_text.write().add(ids, terms));
         for Sent { relation, to, due } in report.sent {
             ending.unread.insert((relation, to));
             let parts = if relation == output.held { &mut self.held } else { &mut self.parts };

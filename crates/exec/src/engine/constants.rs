@@ -113,7 +113,7 @@ pub(super) fn keep_listed_text(context: &Context, program: &Program, ids: &[Id])
     if ids.len() > FETCHED_AHEAD_MAX && program.text_bytes <= LISTED_BYTES_MAX {
         let stored = ids.iter().zip(&program.constants).filter(|(id, _)| id.is_stored());
         let terms = stored.clone().map(|(_, term)| term.as_ref()).collect();
-        context.brought_text.lock().add(stored.map(|(id, _)| *id).collect(), terms);
+        context.state.brought_text.write().add(stored.map(|(id, _)| *id).collect(), terms);
     }
 }
 

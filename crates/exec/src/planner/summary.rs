@@ -208,11 +208,7 @@ impl Planner<'_> {
         select: &Select,
         place: ShardIndex,
     ) -> Result<Fragment> {
-        // Of the best rows of many tasks, few are in the answer.
-        let keeps_most = select.rows_needed().is_none_or(|needed| rows.rows <= needed as f64)
-            || rows.shards(self.near_shard).len() == 1;
-        let is_answer = place == ENTRY && select.offset == 0 && keeps_most;
-        let text_columns = if is_answer { &select.columns[..] } else { &[] };
+        let text_columns = if place == ENTRY { self.last_text(&rows, select) } else { &[] };
         self.run_with_text(rows, Route::To(vec![place]), text_columns).await
     }
 

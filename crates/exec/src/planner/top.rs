@@ -15,7 +15,7 @@ use hexad_sparql::Expr;
 use super::{Fragment, Planner};
 use crate::dispatch::census::Question;
 use crate::operator::{Driver, Feed};
-use crate::physical::{ENTRY, Op, Ranking, TextRanking};
+use crate::physical::{ENTRY, Op, Ranking, Route, TextRanking};
 use crate::rows::Buffer;
 
 /// Fewer rows are not worth ranking by their text.
@@ -92,7 +92,9 @@ impl Planner<'_> {
         let numbered = VarSet::of(position);
         let rationed =
             rationed.then(Op::Least(quota as u64)).binds(&numbered, &numbered).then(Op::Number(position));
-        let found = self.collect(rationed).await?;
+        let text_columns = self.last_text(&rationed, select);
+        let found = self.run_with_text(rationed, Route::To(vec![ENTRY]), text_columns).await?;
+        let found = self.received(found).await?;
         let last = Inline::Integer(quota as i64 - 1).id().expect("a top is small");
         let sure_rows = self.rows_up_to(found.clone(), (position, last), select.distinct).await?;
         Ok(sure_rows.is_none_or(|rows| rows >= needed).then_some(found))

@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 use hexad_model::{Hubs, Result};
 use rustc_hash::FxHashSet;
 
-use super::{Addressed, Context, brought};
+use super::{Addressed, Context};
 use crate::physical::{ENTRY, RelationId, Route, ShardIndex};
 use crate::protocol::{Due, Output, Push, Report, Sent};
 use crate::rows::Batch;
@@ -74,12 +74,6 @@ impl<'a> Exchange<'a> {
             self.report.kept.push((self.context.shard, std::mem::take(&mut self.pending)));
         } else if stays || bytes > self.output.task_bytes_max {
             Box::pin(self.send_directly()).await?;
-        } else {
-            self.report.texts.extend(brought::text_to_bring(
-                self.context,
-                &self.pending,
-                &self.output.text_columns,
-            )?);
         }
         if is_head { Box::pin(self.finish_head()).await } else { self.finish().await }
     }
@@ -91,11 +85,6 @@ impl<'a> Exchange<'a> {
         }
         if !self.pending.is_empty() && (self.output.is_for_entry() || self.output.route == Route::Stay) {
             let place = if self.output.is_for_entry() { ENTRY } else { self.context.shard };
-            self.report.texts.extend(brought::text_to_bring(
-                self.context,
-                &self.pending,
-                &self.output.text_columns,
-            )?);
             self.report.kept.push((place, std::mem::take(&mut self.pending)));
         }
         self.finish().await

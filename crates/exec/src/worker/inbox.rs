@@ -18,6 +18,7 @@ use tokio::sync::{Notify, OnceCell, Semaphore};
 use tokio::time::{Instant, timeout};
 
 use super::Worker;
+use super::brought::BroughtText;
 use super::temporary::TemporaryTerms;
 use crate::budget::{Forecast, Grant, Growth, Share};
 use crate::operator::GraphState;
@@ -42,6 +43,8 @@ pub(crate) struct AttemptState {
     /// Held by the task that is at work, if the attempt [takes turns](Header::takes_turns).
     pub turn: tokio::sync::Mutex<()>,
     pub graphs: GraphState,
+    /// On the entry node, for the answer and for the tasks that run there.
+    pub brought_text: parking_lot::RwLock<BroughtText>,
     /// In the state of an overlay: a snapshot with each slice that this node has fetched.
     pub overlaid: Mutex<FxHashMap<SliceId, Arc<OnceCell<Snapshot>>>>,
     inboxes: Mutex<FxHashMap<Part, Arc<DiskMutex<Inbox>>>>,
@@ -94,6 +97,7 @@ impl AttemptState {
             epoch,
             started_at: Instant::now(),
             temporary_terms: DiskMutex::new(TemporaryTerms::new(&share)),
+            brought_text: BroughtText::new(share.grant()).into(),
             share,
             interning: tokio::sync::Mutex::default(),
             turn: tokio::sync::Mutex::default(),
