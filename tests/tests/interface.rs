@@ -182,13 +182,16 @@ fn a_large_answer_is_the_same_spooled_compressed_or_streamed() {
     let expected = sorted(&spooled.text());
     assert_eq!(expected.len(), 700 * 700 + 1);
 
-    for stream in ["false", "true"] {
-        let compressed = ask().parameter("stream", stream).header("Accept-Encoding", "gzip").send().ok();
-        assert_eq!(compressed.header("Content-Encoding"), Some("gzip"));
+    for (stream, coding) in [("false", "gzip"), ("true", "gzip"), ("false", "zstd"), ("true", "zstd")] {
+        let compressed = ask().parameter("stream", stream).header("Accept-Encoding", coding).send().ok();
+        assert_eq!(compressed.header("Content-Encoding"), Some(coding));
         assert_eq!(compressed.header("Content-Length").is_none(), stream == "true");
         assert!(compressed.commit() >= spooled.commit());
-        let text = std::io::read_to_string(flate2::read::GzDecoder::new(&compressed.body[..])).unwrap();
-        assert!(sorted(&text) == expected, "stream={stream}");
+        let text = match coding {
+            "gzip" => std::io::read_to_string(flate2::read::GzDecoder::new(&compressed.body[..])),
+            _ => std::io::read_to_string(zstd::Decoder::new(&compressed.body[..]).unwrap()),
+        };
+        assert!(sorted(&text.unwrap()) == expected, "stream={stream}, {coding}");
     }
     wait_until("the spool is empty", || cluster.metric(2, "hexad_spool_bytes") == 0.0);
 }

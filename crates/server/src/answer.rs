@@ -18,8 +18,8 @@ use tokio::sync::{SetOnce, mpsc};
 use tokio::time::Instant;
 
 use crate::access::{Check, Client};
+use crate::coding::{Coding, Compressor};
 use crate::connections::Connection;
-use crate::gzip::Gzip;
 use crate::idempotency::Written;
 use crate::parameters::{Parameters, header_list};
 use crate::plans::Parsed;
@@ -49,7 +49,7 @@ pub struct Question {
     confirmed: Option<Confirmation>,
     shape: Arc<Shape>,
     format: Format,
-    may_gzip: bool,
+    coding: Option<Coding>,
     wants_digest: bool,
     /// Whether the client is told what the query waited for.
     shows_timing: bool,
@@ -110,7 +110,7 @@ impl Question {
         job.account.charge(Wait::Snapshot, request.held_up);
         // The waits of each node would tell of the other graphs.
         let shows_timing = wants_timing && request.scope.graphs.is_all();
-        let may_gzip = Gzip::is_accepted(&head.headers);
+        let coding = Coding::accepted(&head.headers);
         Ok(Self {
             job,
             request,
@@ -118,7 +118,7 @@ impl Question {
             confirmed: None,
             shape,
             format,
-            may_gzip,
+            coding,
             wants_digest: false,
             shows_timing,
             connection: Connection::of(head),
@@ -178,8 +178,8 @@ impl Question {
                 true => Destination::Nowhere,
                 false => Destination::Spool {
                     spool: server.spools.open(&self.connection),
-                    may_gzip: self.may_gzip,
-                    gzip: None,
+                    coding: self.coding,
+                    compressor: None,
                 },
             };
             let sink = Sink::new(self.format, &self.shape, destination, &server.node.env().memory);
@@ -194,7 +194,7 @@ impl Question {
             analysis["waits"] = Timing::of(&self.job.account).to_json();
         }
         let (Digesting { sink, digest }, commit) = (answer.sink, server.node.number_of(answer.commit));
-        let Destination::Spool { spool, gzip, .. } = sink.finish().await? else {
+        let Destination::Spool { spool, compressor, .. } = sink.finish().await? else {
             let json =
                 serde_json::to_vec(&answer.explain).map_err(|error| Error::Internal(error.to_string()))?;
             let body = server.spools.respond_with(&self.connection, json).await?;
@@ -202,7 +202,7 @@ impl Question {
             return Ok((([(COMMIT, commit.0)], media_type, body).into_response(), None));
         };
         let length = [(header::CONTENT_LENGTH, spool.len_bytes())];
-        let response = respond(self.format, commit, gzip.is_some(), spool.into_body());
+        let response = respond(self.format, commit, compressor.map(|it| it.coding()), spool.into_body());
         let warning = answer.warning.map(|text| [(WARNING, text)]);
         Ok(((length, warning, response).into_response(), digest))
     }
@@ -216,11 +216,11 @@ impl Question {
         }
 
         self.job.check_may_begin(server)?;
-        let is_gzipped = self.may_gzip;
+        let coding = self.coding;
         let write = |client| self.stream_to(server.clone(), client);
         let body =
-            streaming::body(server, connection, is_gzipped.then(Gzip::new), SentText::of(format), write);
-        Ok(respond(format, commit, is_gzipped, body.await?))
+            streaming::body(server, connection, coding.map(Compressor::new), SentText::of(format), write);
+        Ok(respond(format, commit, coding, body.await?))
     }
 
     async fn stream_to(self, server: Arc<Server>, sender: mpsc::Sender<Streamed>) -> Result<(), Problem> {
@@ -241,15 +241,15 @@ impl Question {
     }
 }
 
-fn respond(format: Format, commit: CommitNumber, is_gzipped: bool, body: Body) -> Response {
+fn respond(format: Format, commit: CommitNumber, coding: Option<Coding>, body: Body) -> Response {
     let mut response = Response::new(body);
     let headers = response.headers_mut();
     headers.reserve(HEADERS_USUAL);
     headers.insert(header::CONTENT_TYPE, HeaderValue::from_static(format.content_type()));
     headers.insert(header::VARY, HeaderValue::from_static("Accept, Accept-Encoding"));
     headers.insert(COMMIT, commit.0.into());
-    if is_gzipped {
-        headers.insert(header::CONTENT_ENCODING, HeaderValue::from_static("gzip"));
+    if let Some(coding) = coding {
+        headers.insert(header::CONTENT_ENCODING, HeaderValue::from_static(coding.name()));
     }
     response
 }

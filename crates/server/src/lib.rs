@@ -15,6 +15,7 @@ mod answer;
 mod arrival;
 mod body;
 mod clocks;
+mod coding;
 mod conditions;
 mod connections;
 #[cfg(test)]
@@ -26,7 +27,6 @@ mod fingerprint;
 mod form_timeout;
 mod graph_store;
 mod guard;
-mod gzip;
 mod history;
 mod hosts;
 mod idempotency;

@@ -6,8 +6,8 @@ use hexad_runtime::{Memory, Pool, Reservation};
 use tokio::sync::mpsc;
 
 use crate::Problem;
+use crate::coding::{Coding, Compressor};
 use crate::connections::{Connection, Hold};
-use crate::gzip::Gzip;
 use crate::results::{Format, ResultWriter, Shape};
 use crate::spool::Spool;
 
@@ -16,7 +16,7 @@ const CHUNK_BYTES: usize = 120 << 10;
 /// With room for the row that crosses the line, so that the chunk is not copied to grow.
 const CHUNK_CAPACITY_BYTES: usize = 128 << 10;
 /// Shorter answers fit in a packet as they are.
-const GZIP_BYTES_MIN: usize = 1024;
+const COMPRESSED_BYTES_MIN: usize = 1024;
 
 pub struct Sink {
     writer: ResultWriter,
@@ -37,8 +37,8 @@ struct Output {
 pub enum Destination {
     Spool {
         spool: Spool,
-        may_gzip: bool,
-        gzip: Option<Gzip>,
+        coding: Option<Coding>,
+        compressor: Option<Compressor>,
     },
     Stream {
         client: mpsc::Sender<Streamed>,
@@ -119,9 +119,11 @@ impl Output {
 impl Destination {
     pub async fn push(&mut self, mut chunk: Vec<u8>, last: bool) -> Result<()> {
         match self {
-            Self::Spool { spool, may_gzip, gzip } => {
-                if *may_gzip && (gzip.is_some() || chunk.len() >= GZIP_BYTES_MIN) {
-                    chunk = gzip.get_or_insert_with(Gzip::new).compress(&chunk, last);
+            Self::Spool { spool, coding, compressor } => {
+                if let Some(coding) =
+                    coding.filter(|_| compressor.is_some() || chunk.len() >= COMPRESSED_BYTES_MIN)
+                {
+                    chunk = compressor.get_or_insert_with(|| Compressor::new(coding)).compress(&chunk, last);
                 }
                 spool.push(chunk, last).await
             }
@@ -141,13 +143,13 @@ impl Destination {
 
     fn size_bytes(&self) -> usize {
         match self {
-            Self::Spool { spool, gzip, .. } => {
+            Self::Spool { spool, compressor, .. } => {
                 usize::from(spool.is_writing()) * CHUNK_CAPACITY_BYTES
-                    + gzip.as_ref().map_or(0, |_| Gzip::SIZE_BYTES)
+                    + compressor.as_ref().map_or(0, |_| Compressor::SIZE_BYTES)
             }
             Self::Stream { permit: None, .. } => 0,
             Self::Stream { client, .. } => {
-                (client.max_capacity() + 1) * CHUNK_CAPACITY_BYTES + Gzip::SIZE_BYTES
+                (client.max_capacity() + 1) * CHUNK_CAPACITY_BYTES + Compressor::SIZE_BYTES
             }
             Self::Nowhere => 0,
         }

@@ -9,8 +9,8 @@ use futures::{StreamExt, stream};
 use hexad_log::Warrant;
 use tokio::sync::mpsc;
 
+use crate::coding::Compressor;
 use crate::connections::Connection;
-use crate::gzip::Gzip;
 use crate::parameters::Parameters;
 use crate::results::{Format, invalid_line};
 use crate::sink::Streamed;
@@ -32,7 +32,7 @@ pub fn is_asked_for(parameters: &mut Parameters, head: &Parts) -> Result<bool, P
 pub async fn body<F: Future<Output = Result<(), Problem>> + Send + 'static>(
     server: &Server,
     connection: Connection,
-    mut gzip: Option<Gzip>,
+    mut compressor: Option<Compressor>,
     mut text: SentText,
     write: impl FnOnce(mpsc::Sender<Streamed>) -> F,
 ) -> Result<Body, Problem> {
@@ -59,7 +59,8 @@ pub async fn body<F: Future<Output = Result<(), Problem>> + Send + 'static>(
             Streamed::Failed(problem) => (text.invalid_end(&problem.detail).into_bytes(), false, true),
         };
         text.follow(&chunk);
-        let chunk = if let Some(gzip) = &mut gzip { gzip.compress(&chunk, last) } else { chunk };
+        let chunk =
+            if let Some(compressor) = &mut compressor { compressor.compress(&chunk, last) } else { chunk };
         let broken = stream::iter(failed.then(|| connection.clone())).then(async |connection| {
             connection.hang_up().after_flushing();
             std::future::pending().await

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use http_body_util::Full;
-use hyper::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, HeaderName, HeaderValue};
+use hyper::header::{ACCEPT, ACCEPT_ENCODING, AUTHORIZATION, CONTENT_TYPE, HeaderName, HeaderValue};
 use hyper::{HeaderMap, Method, Request, StatusCode, Uri};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -42,6 +42,11 @@ pub struct ClientArgs {
     /// Posts queries and updates as forms, for a store that does not take them directly (Virtuoso 7.2.5).
     #[arg(long)]
     pub form: bool,
+    // Off by default. It sends a thirteenth of the bytes of a long answer. It is off so that runs stay comparable with earlier
+    // ones, and because on one machine it only costs. Turn it on to measure a client across a network. See journal/long-answers.md.
+    /// Asks for compressed answers, as browsers and most HTTP libraries do. Decompressing them counts in the wait.
+    #[arg(long, value_name = "CODING", value_parser = ["gzip", "zstd"])]
+    pub compressed: Option<String>,
     /// Sent as a bearer token.
     #[arg(long, env = "HEXAD_TOKEN", hide_env_values = true)]
     pub token: Option<String>,
@@ -162,6 +167,9 @@ impl Client {
         let mut headers = HeaderMap::new();
         if let Some(token) = &args.token {
             headers.insert(AUTHORIZATION, bearer(token)?);
+        }
+        if let Some(coding) = &args.compressed {
+            headers.insert(ACCEPT_ENCODING, coding.parse()?);
         }
         let update_urls =
             if args.update_endpoint.is_empty() { &args.endpoint } else { &args.update_endpoint };

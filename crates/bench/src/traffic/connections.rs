@@ -1,7 +1,7 @@
 //! Kept-alive HTTP/1.1 connections to one server, each carrying one request at a time, so that a big answer
 //! never stands in front of a small one.
 
-use std::io;
+use std::io::{self, Write};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::pin::Pin;
@@ -12,7 +12,7 @@ use anyhow::{Context as _, Result, bail};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::client::conn::http1::{self, SendRequest};
-use hyper::header::{AUTHORIZATION, HOST, HeaderValue};
+use hyper::header::{AUTHORIZATION, CONTENT_ENCODING, HOST, HeaderValue};
 use hyper::{HeaderMap, Request, StatusCode, Uri};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
@@ -116,8 +116,10 @@ impl Connections {
         let (head, mut body) = response.into_parts();
         let mut reply =
             Reply { status: head.status, headers: head.headers, length_bytes: 0, body: Vec::new() };
+        let mut decoder = Decoder::for_reply(&reply.headers)?;
         while let Some(frame) = body.frame().await {
             let Ok(piece) = frame?.into_data() else { continue };
+            let piece = decoder.decode(piece)?;
             reply.length_bytes += piece.len() as u64;
             if keep_body || !reply.status.is_success() {
                 reply.body.push(piece);
@@ -161,6 +163,32 @@ impl Connections {
             }
             None => speak_http(QuickAck(socket)).await,
         }
+    }
+}
+
+/// Undoes a reply's `Content-Encoding`, piece by piece.
+enum Decoder {
+    Plain,
+    Gzip(Box<flate2::write::GzDecoder<Vec<u8>>>),
+    Zstd(Box<zstd::stream::write::Decoder<'static, Vec<u8>>>),
+}
+
+impl Decoder {
+    fn for_reply(headers: &HeaderMap) -> Result<Self> {
+        Ok(match headers.get(CONTENT_ENCODING).map(HeaderValue::as_bytes) {
+            Some(b"gzip") => Self::Gzip(Box::new(flate2::write::GzDecoder::new(Vec::new()))),
+            Some(b"zstd") => Self::Zstd(Box::new(zstd::stream::write::Decoder::new(Vec::new())?)),
+            _ => Self::Plain,
+        })
+    }
+
+    fn decode(&mut self, piece: Bytes) -> io::Result<Bytes> {
+        let decoded = match self {
+            Self::Plain => return Ok(piece),
+            Self::Gzip(it) => it.write_all(&piece).and_then(|()| it.flush()).map(|()| it.get_mut())?,
+            Self::Zstd(it) => it.write_all(&piece).and_then(|()| it.flush()).map(|()| it.get_mut())?,
+        };
+        Ok(std::mem::take(decoded).into())
     }
 }
 

@@ -76,7 +76,7 @@ pub async fn get(State(server): State<Arc<Server>>, head: Parts) -> Result<Respo
         let body = streaming::body(&server, connection, None, SentText::default(), write).await?;
         return Ok(respond(body));
     }
-    let spool = Destination::Spool { spool: server.spools.open(&connection), may_gzip: false, gzip: None };
+    let spool = Destination::Spool { spool: server.spools.open(&connection), coding: None, compressor: None };
     let Destination::Spool { spool, .. } = write(spool).await? else { unreachable!("it was given a spool") };
     Ok(([(header::CONTENT_LENGTH, spool.len_bytes())], respond(spool.into_body())).into_response())
 }

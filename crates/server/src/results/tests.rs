@@ -161,5 +161,5 @@ fn every_line_of_an_accept_header_counts() {
     }
     let accept = crate::parameters::header_list(&headers, header::ACCEPT);
     assert_eq!(Format::negotiate(&solutions(), &accept), Some(Format::Csv));
-    assert!(crate::gzip::Gzip::is_accepted(&headers));
+    assert_eq!(crate::coding::Coding::accepted(&headers), Some(crate::coding::Coding::Gzip));
 }
