@@ -62,6 +62,7 @@ struct Pong {
 impl Message for Ping {
     const NAME: &'static str = "peers.ping";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
+    const IS_BRIEF: bool = true;
     const WATCHES_QUERIES: bool = true;
     type Reply = Pong;
 }
@@ -235,7 +236,7 @@ impl Peers {
         peers
     }
 
-    /// Supplies what this node says of its own replicas. It runs on a control thread.
+    /// Supplies what this node says of its own replicas. It runs in the task that reads a connection, and must be quick.
     pub fn report_health(&self, health: impl Fn() -> Health + Send + Sync + 'static) {
         self.0.health.get_or_init(|| Box::new(health));
     }

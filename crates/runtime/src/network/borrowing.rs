@@ -16,6 +16,10 @@ use super::{Message, Network, RpcError};
 
 /// Records may be large, so they go among the heartbeats only if their own connection takes longer than this to open.
 const RECORDS_BORROW_AFTER: Duration = Duration::from_millis(100);
+/// A ping that waits behind more than this might look like a silence.
+const BORROWED_QUEUE_BYTES_MAX: usize = 64 << 10;
+/// A slow handshake shows that cores are short. In a large cluster the next that can wait does so this many times as long.
+const REST_PER_LEISURELY_OPENING: u32 = 20;
 
 impl Network {
     /// The connection that a message of type `M`, which belongs on `own`, takes now.
@@ -24,7 +28,11 @@ impl Network {
             return own;
         }
         let lane = self.lane_for_watching(to, own);
-        if lane != own && self.is_open(to, lane) {
+        // In a large cluster every pair would have a second connection after one bad minute.
+        let is_worth_a_dial = |it: Arc<Outbound>| {
+            it.is_open() && (!self.0.transit.is_on() || it.outbox.queued_bytes() > BORROWED_QUEUE_BYTES_MAX)
+        };
+        if lane != own && self.existing(to, lane).is_some_and(is_worth_a_dial) {
             self.open_at_leisure(to, own);
         }
         lane
@@ -72,11 +80,15 @@ impl Network {
         if progress(Query) > progress(own) { Query } else { own }
     }
 
-    /// Dials, unless the last connection that was opened this way has yet to open.
+    /// Dials, unless the last connection that was opened this way has yet to open, or was slow to.
     pub(super) fn open_at_leisure(&self, to: NodeId, traffic_class: TrafficClass) {
         let mut last = self.0.opening_at_leisure.lock();
-        if last.upgrade().is_none_or(|connection| connection.opened.initialized()) {
-            *last = Arc::downgrade(&self.connection(to, traffic_class));
+        let times = if self.0.transit.is_on() { REST_PER_LEISURELY_OPENING } else { 0 };
+        let has_rested = |last: &Arc<Outbound>| {
+            last.opening_ended_at().is_some_and(|at| at.elapsed() >= (at - last.began) * times)
+        };
+        if self.existing(to, traffic_class).is_none() && last.as_ref().is_none_or(has_rested) {
+            *last = Some(self.connection(to, traffic_class));
         }
     }
 

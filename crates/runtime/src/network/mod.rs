@@ -41,7 +41,7 @@ mod udp;
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -84,7 +84,7 @@ pub trait Message: Serialize + DeserializeOwned + Send + 'static {
     /// Whether its handler neither computes nor blocks, and is usually done at once. It is then begun by the task that
     /// reads the connection, and gets a task of its own only if it has to wait.
     const IS_BRIEF: bool = false;
-    /// Whether it is sent because queries are late. It then borrows their connection, until its own is open.
+    /// Whether it is sent because queries are late. It then borrows their connection, unless its own is open.
     const WATCHES_QUERIES: bool = false;
     /// Whether a call may arrive before what was sent earlier on its connection. On a quiet one, a small call then takes
     /// datagrams, and so two packets in place of three. That does not pay if its reply often takes over 100 ms.
@@ -242,7 +242,7 @@ struct Shared {
     handlers: Handlers,
     addresses: AddressBook,
     outbound: RwLock<FxHashMap<(NodeId, TrafficClass), Arc<Outbound>>>,
-    opening_at_leisure: Mutex<Weak<Outbound>>,
+    opening_at_leisure: Mutex<Option<Arc<Outbound>>>,
     opening_times: opening::OpeningTimes,
     transit: transit::Transit,
     spare_handshakes: opening::SpareHandshakes,
@@ -364,7 +364,7 @@ impl Network {
         };
         self.0.sent.count(request_bytes);
         let (reply, spent) = decode_reply::<M>(call.reply().await?.payload())?;
-        waiting.answered(connection.opened_at(), spent);
+        waiting.answered(connection.opening_ended_at(), spent);
         Ok(reply?)
     }
 

@@ -46,7 +46,7 @@ pub(super) struct Outbound {
     pub is_dialling: AtomicBool,
     /// Unset while the peer is being dialled and greeted.
     pub opened: SetOnce<Result<()>>,
-    opened_at: OnceLock<Instant>,
+    opening_ended_at: OnceLock<Instant>,
     calls: Mutex<Calls>,
     ticker: Arc<Ticker>,
     /// A tick has found that the peer does not answer.
@@ -143,7 +143,7 @@ impl Outbound {
             began: Instant::now(),
             is_dialling: AtomicBool::new(true),
             opened: SetOnce::new(),
-            opened_at: OnceLock::new(),
+            opening_ended_at: OnceLock::new(),
             calls: Mutex::default(),
             ticker: network.outbound_tickers.of(traffic_class.caller_pool()),
             silent: Notify::new(),
@@ -171,8 +171,8 @@ impl Outbound {
         matches!(self.opened.get(), Some(Ok(())))
     }
 
-    pub fn opened_at(&self) -> Option<Instant> {
-        self.opened_at.get().copied()
+    pub fn opening_ended_at(&self) -> Option<Instant> {
+        self.opening_ended_at.get().copied()
     }
 
     /// Queues a request, or gives it back if the connection has just closed for being idle.
@@ -261,6 +261,7 @@ impl Outbound {
 
     fn fail(&self, reason: String) {
         let error = Error::Unreachable { node: self.peer, cause: Cause::Failed(reason) };
+        self.opening_ended_at.get_or_init(Instant::now);
         // No request is written to a socket before the connection has opened.
         let was_open = self.opened.set(Err(error.clone())).is_err();
         let error = if was_open { RpcError::Failed(error) } else { RpcError::NotSent(error) };
@@ -426,7 +427,7 @@ impl Running {
         };
         let (connection, network) = (&self.connection, &*self.network);
         connection.calls.lock().door = door;
-        connection.opened_at.get_or_init(Instant::now);
+        connection.opening_ended_at.get_or_init(Instant::now);
         let _ = connection.opened.set(Ok(()));
         let mut upkeep = Dormant::new(async {
             tokio::select! {

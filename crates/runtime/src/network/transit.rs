@@ -201,7 +201,7 @@ impl Network {
         self.0.leaving.has_room_for(0).await;
         let request = self.encode(&message)?;
         drop(message);
-        let reply = self.carry(carrier, Carry::new::<M>(to, manner, request)).await?;
+        let reply = self.carry(carrier, Carry::new::<M>(to, manner, request), !M::WATCHES_QUERIES).await?;
         let (reply, spent) = decode_reply::<M>(&reply)?;
         waiting.answered(None, spent);
         Ok(reply?)
@@ -213,12 +213,13 @@ impl Network {
         let carry = Carry::new::<M>(to, Manner::Send, request);
         let send = async move {
             let _held = held;
-            let _ = network.carry(carrier, carry).await;
+            let _ = network.carry(carrier, carry, !M::WATCHES_QUERIES).await;
         };
         without_account(|| self.0.tasks.in_pool(Query.caller_pool()).spawn(send).detach());
     }
 
-    async fn carry(&self, carrier: Arc<Outbound>, carry: Carry) -> Result<Bytes, RpcError> {
+    /// Only work makes a pair busy. Pings are many when cores are short, which is no time for handshakes.
+    async fn carry(&self, carrier: Arc<Outbound>, carry: Carry, is_work: bool) -> Result<Bytes, RpcError> {
         let Carry { to, message_type: inner_type, manner, .. } = carry;
         let mut request = carry.request.clone();
         if request.len() <= CARRIED_BYTES_MAX {
@@ -232,7 +233,9 @@ impl Network {
                 let answer = async { decode_reply::<Carry>(call.reply().await?.payload())?.0 };
                 match answer.await.map_err(|error| blaming(to, error))? {
                     Carried::Reply(reply) => {
-                        self.count_carried(to, outer_bytes + reply.len());
+                        if is_work {
+                            self.count_carried(to, outer_bytes + reply.len());
+                        }
                         return Ok(reply);
                     }
                     Carried::GivenBack(given_back) => request = given_back,
@@ -374,6 +377,33 @@ mod tests {
                 nodes[0].net.keep_open(3, Query, Duration::ZERO);
             }
             assert_eq!(sender_seen_by_4(&nodes[0].net).await, 3);
+        });
+    }
+
+    #[test]
+    fn pings_open_no_connection_and_a_slow_handshake_puts_off_the_next() {
+        #[derive(Serialize, Deserialize)]
+        struct Watch;
+        impl Message for Watch {
+            const NAME: &'static str = "watch";
+            const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
+            const WATCHES_QUERIES: bool = true;
+            type Reply = ();
+        }
+        sim::run(1, async |world| {
+            let nodes = square(&world).await;
+            nodes.iter().for_each(|node| node.net.handle(async |_, Watch| Ok(())));
+            for peer in [2, 4].repeat(2 * BUSY_MESSAGES) {
+                nodes[0].net.call(peer, Watch).await.unwrap();
+            }
+            assert_eq!(world.slow_dials(), 0);
+
+            nodes[0].net.open_at_leisure(4, Query);
+            for (rest, is_dialled) in [(10, false), (40, true)] {
+                sleep(rest * SECOND).await;
+                nodes[0].net.open_at_leisure(4, TrafficClass::Control);
+                assert_eq!(nodes[0].net.existing(4, TrafficClass::Control).is_some(), is_dialled);
+            }
         });
     }
 
