@@ -231,6 +231,11 @@ impl World {
         self.0.switch.set_least_delay(delay);
     }
 
+    /// From now on each node passes one write at a time, in or out, and that takes so long besides its bytes.
+    pub fn set_write_cost(&self, cost: Duration) {
+        self.0.switch.set_write_cost(cost);
+    }
+
     /// The chance that a write is lost, and its connection with it.
     pub fn set_loss(&self, probability: f64) {
         self.0.switch.set_loss(probability);

@@ -24,6 +24,7 @@ use crate::{Memory, Network, Random, Tasks};
 
 /// A writer waits once this much is on its way.
 const WINDOW_BYTES: usize = 1 << 20;
+const MACHINE_BYTES_PER_SECOND: f64 = 170e6;
 const RARE_DELAY_CHANCE: f64 = 0.02;
 const DUPLICATE_CHANCE: f64 = 0.01;
 
@@ -50,11 +51,25 @@ struct State {
     datagram_loss: f64,
     dial_time: Duration,
     slow_dials: usize,
+    write_cost: Duration,
+    /// When each node will have passed on all that it has sent or received.
+    free_at: BTreeMap<NodeId, Instant>,
 }
 
 impl State {
     fn is_cut(&self, from: NodeId, to: NodeId) -> bool {
         self.cuts.contains(&(from, to)) || self.isolated.contains(&from) || self.isolated.contains(&to)
+    }
+
+    /// How long it takes until so many `bytes` have left `node`, or entered it.
+    fn pass(&mut self, node: NodeId, bytes: usize) -> Duration {
+        if self.write_cost.is_zero() {
+            return Duration::ZERO;
+        }
+        let (now, cost) = (Instant::now(), Duration::from_secs_f64(bytes as f64 / MACHINE_BYTES_PER_SECOND));
+        let free_at = self.free_at.entry(node).or_insert(now);
+        *free_at = now.max(*free_at) + self.write_cost + cost;
+        *free_at - now
     }
 
     fn delay(&self) -> Duration {
@@ -81,6 +96,8 @@ impl Switch {
             datagram_loss: 0.0,
             dial_time: Duration::ZERO,
             slow_dials: 0,
+            write_cost: Duration::ZERO,
+            free_at: BTreeMap::new(),
         })))
     }
 
@@ -134,6 +151,10 @@ impl Switch {
         self.0.lock().least_delay = delay;
     }
 
+    pub fn set_write_cost(&self, cost: Duration) {
+        self.0.lock().write_cost = cost;
+    }
+
     pub fn set_loss(&self, probability: f64) {
         self.0.lock().loss = probability;
     }
@@ -172,8 +193,8 @@ impl Switch {
     fn pipe(&self, from: NodeId, to: NodeId, dialled: (NodeId, NodeId)) -> (Box<Writer>, Box<Reader>) {
         let pipe = Arc::<Mutex<Pipe>>::default();
         let timer = Box::pin(sleep_until(Instant::now()));
-        let reader = Reader { switch: self.clone(), from, to, dialled, pipe: pipe.clone(), timer };
-        (Box::new(Writer { switch: self.clone(), pipe }), Box::new(reader))
+        let reader = Reader { switch: self.clone(), from, to, dialled, pipe: pipe.clone(), timer, has_entered: false };
+        (Box::new(Writer { switch: self.clone(), from, pipe }), Box::new(reader))
     }
 }
 
@@ -252,12 +273,13 @@ impl Pipe {
 
 struct Writer {
     switch: Switch,
+    from: NodeId,
     pipe: Arc<Mutex<Pipe>>,
 }
 
 impl AsyncWrite for Writer {
     fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        let (state, mut pipe) = (self.switch.0.lock(), self.pipe.lock());
+        let (mut state, mut pipe) = (self.switch.0.lock(), self.pipe.lock());
         if pipe.bytes >= WINDOW_BYTES {
             pipe.writer = Some(context.waker().clone());
             return Poll::Pending;
@@ -266,7 +288,7 @@ impl AsyncWrite for Writer {
             return Poll::Ready(Err(io::ErrorKind::ConnectionReset.into()));
         }
         let bytes = &bytes[..bytes.len().min(WINDOW_BYTES)];
-        pipe.push(state.delay(), bytes);
+        pipe.push(state.pass(self.from, bytes.len()) + state.delay(), bytes);
         Poll::Ready(Ok(bytes.len()))
     }
 
@@ -294,6 +316,8 @@ struct Reader {
     dialled: (NodeId, NodeId),
     pipe: Arc<Mutex<Pipe>>,
     timer: Pin<Box<Sleep>>,
+    /// Whether the first segment has had its place in this node's queue.
+    has_entered: bool,
 }
 
 impl AsyncRead for Reader {
@@ -308,9 +332,16 @@ impl AsyncRead for Reader {
             pipe.reader = Some(context.waker().clone());
             return Poll::Pending;
         };
-        if *arrival > Instant::now() {
-            this.timer.as_mut().reset(*arrival);
-            ready!(this.timer.as_mut().poll(context));
+        loop {
+            if *arrival > Instant::now() {
+                this.timer.as_mut().reset(*arrival);
+                ready!(this.timer.as_mut().poll(context));
+            }
+            if std::mem::replace(&mut this.has_entered, true) {
+                break;
+            }
+            // Timers go by whole milliseconds, and would make a short wait several times as long.
+            *arrival = Instant::now() + Duration::from_millis(state.pass(this.to, segment.len()).as_millis() as u64);
         }
         if state.is_cut(this.from, this.to) || state.cut_calls.contains(&this.dialled) {
             state.held_up.push(context.waker().clone());
@@ -321,6 +352,7 @@ impl AsyncRead for Reader {
         segment.drain(..len);
         if len > 0 && segment.is_empty() {
             pipe.segments.pop_front();
+            this.has_entered = false;
         }
         pipe.bytes -= len;
         pipe.writer.take().into_iter().for_each(Waker::wake);
