@@ -48,6 +48,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Every `LIMIT` is a page](every-limit-is-a-page.md)
 - [Dispatch](dispatch.md): a planner that sees no node
 - [Hedged calls](hedged-calls.md): a stand-in for each call that is late
+- [Waves: a call is judged by those made with it](waves.md)
 - [A query says what it waited for](waits.md)
 - [Which terms are sent to a `SERVICE`](terms-sent-to-a-service.md)
 - [Exchange](exchange.md): stages that do not overlap; and [cells](cells.md): one message for each machine

@@ -589,6 +589,8 @@ Four tests demanded that a frozen node restart a query, which [stand-ins](hedged
 `a_query_is_answered_although_its_second_attempt_meets_a_fault_too` struck as soon as a node had a task, and demanded two restarts. Those faults may now cost a stand-in each instead.
 It also strikes three seconds later, when the tasks are pinned, and then demands two restarts as before.
 An independent reader found these as strict as before, but for the later look of the frozen member's test.
+That test now looks as soon as the query ends again, and demands that the entry node shuns exactly that member, which it did not do before [waves](waves.md). A query that needs no restart ends
+before any ping is overdue, so only the demand that the member is *down* waits for a timeout.
 
 ## Tests that refused `infer=true`
 

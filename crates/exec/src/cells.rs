@@ -60,6 +60,11 @@ impl Cells {
         cells
     }
 
+    /// Whether any shard is reached through another.
+    pub fn have_heads(&self) -> bool {
+        !self.shuffle_relays.is_empty()
+    }
+
     pub fn shuffle_relay(&self, shard: ShardIndex) -> ShardIndex {
         self.shuffle_relays.get(usize::from(shard)).copied().unwrap_or(shard)
     }

@@ -6,6 +6,7 @@ use hexad_model::NodeId;
 use hexad_node::Node;
 use hexad_node::testing::{TestCluster, count_rows};
 use hexad_runtime::sim::{self, World};
+use hexad_scheduler::Peers;
 use tokio::time::{Instant, sleep};
 
 const NODES: NodeId = 42;
@@ -37,7 +38,7 @@ async fn paths(node: &Node) -> usize {
 
 /// Suspects are probed only while they are asked about.
 async fn forgive(node: &Node, id: NodeId) {
-    while node.peers().is_down(id) {
+    while node.peers().is_shunned(id) {
         sleep(Duration::from_millis(100)).await;
     }
 }
@@ -51,11 +52,13 @@ fn the_entry_node_learns_which_member_is_frozen() {
             let failed_before = entry.failed_attempts();
             world.pause(victim);
             assert_eq!(paths(&entry).await, PATHS);
-            // The query may have ended before the entry node's own ping is overdue.
-            sleep(entry.peers().timeout()).await;
-            let suspects: Vec<_> = (1..=NODES).filter(|&id| entry.peers().is_down(id)).collect();
-            assert_eq!(suspects, [victim]);
+            let those = |is: fn(&Peers, NodeId) -> bool| {
+                Vec::from_iter((1..=NODES).filter(|&id| is(entry.peers(), id)))
+            };
+            assert_eq!(those(Peers::is_shunned), [victim], "the very next call must go round it");
             assert!(entry.failed_attempts() - failed_before <= 1);
+            sleep(entry.peers().timeout()).await;
+            assert_eq!(those(Peers::is_down), [victim]);
             world.resume(victim);
             forgive(&entry, victim).await;
         }

@@ -8,8 +8,9 @@ use tokio::time::Instant;
 
 use crate::Priority;
 use crate::tuning::{
-    FIRST_LOOK_MAX, HEDGES_PER_CALL, HEDGES_PER_DIAL, PATIENCE_MIN, PATIENCE_TIMES, SAVED_CALL_HEDGES_MAX,
-    SHUN_DOUBLINGS_MAX, SHUN_TIME_MIN, SILENCE_MIN, TIMELY_CALLS_PER_OUTRUN, TIMEOUT_MIN,
+    FIRST_LOOK_MAX, HEDGES_PER_CALL, HEDGES_PER_DIAL, HEDGES_PER_SECOND, PATIENCE_MIN, PATIENCE_TIMES,
+    SAVED_CALL_HEDGES_MAX, SHUN_DOUBLINGS_MAX, SHUN_TIME_MIN, SILENCE_MIN, TIMELY_CALLS_PER_OUTRUN,
+    TIMEOUT_MIN,
 };
 
 /// A longer call raises the estimate by the first factor, and a shorter one lowers it by the second. So it settles
@@ -55,6 +56,7 @@ pub(crate) struct Patience {
     /// The median of all calls, most of which are little more than a round trip.
     trip: Duration,
     hedges: f64,
+    paid_until: Instant,
     pub repeated_calls: u64,
 }
 
@@ -64,6 +66,7 @@ impl Default for Patience {
             usual: FxHashMap::default(),
             trip: SILENCE_MIN / PATIENCE_TIMES,
             hedges: SAVED_CALL_HEDGES_MAX,
+            paid_until: Instant::now(),
             repeated_calls: 0,
         }
     }
@@ -89,6 +92,12 @@ impl Patience {
         self.hedges = SAVED_CALL_HEDGES_MAX.min(self.hedges + hedges);
     }
 
+    /// For the time since this was last called, which counts only if it was `calm`.
+    pub fn earn_by_time(&mut self, was_calm: bool) {
+        let time = std::mem::replace(&mut self.paid_until, Instant::now()).elapsed();
+        self.earn(if was_calm { HEDGES_PER_SECOND * time.as_secs_f64() } else { 0.0 });
+    }
+
     /// A call that is merely late leaves half of the budget to those whose nodes are silent.
     pub fn pay(&mut self, doubt: Doubt, is_connected: bool) -> bool {
         let price = if is_connected { 1.0 } else { HEDGES_PER_DIAL };
@@ -107,16 +116,18 @@ pub(crate) struct Record {
     /// The timely replies that would clear it.
     debt: u32,
     shunned_until: Option<Instant>,
+    /// It has been slow, and has not answered a ping since.
+    pub is_doubted: bool,
 }
 
 impl Record {
     pub fn is_shunned(&self) -> bool {
-        self.shunned_until.is_some_and(|until| Instant::now() < until)
+        self.is_doubted || self.shunned_until.is_some_and(|until| Instant::now() < until)
     }
 
     /// The calls that met one stall count once.
     pub fn note_outrun(&mut self) {
-        if !self.is_shunned() {
+        if self.shunned_until.is_none_or(|until| until <= Instant::now()) {
             let doublings = (self.debt / TIMELY_CALLS_PER_OUTRUN).min(SHUN_DOUBLINGS_MAX);
             self.shunned_until = Some(Instant::now() + SHUN_TIME_MIN * (1 << doublings));
             self.debt = (doublings + 1) * TIMELY_CALLS_PER_OUTRUN;

@@ -289,6 +289,14 @@ impl Peers {
         self.ping_unless_recent(node, state.peers.entry(node).or_default(), timeout);
     }
 
+    /// As [`Peers::check`], because `node` has been slow once, or for another. It is shunned while that ping is out.
+    pub fn doubt(&self, node: NodeId) {
+        self.check(node);
+        if let Some(peer) = self.0.state.lock().peers.get_mut(&node) {
+            peer.record.is_doubted = peer.pinged_at.is_some();
+        }
+    }
+
     /// Notes that `node` has failed a call, or was outrun by another replica. It is down for a moment, and then until it
     /// answers a ping.
     pub fn blame(&self, node: NodeId) {
@@ -364,7 +372,10 @@ impl Peers {
 
     /// Pays for making a call a second time, if the budget allows it.
     pub fn pay_for_hedge(&self, doubt: Doubt, is_connected: bool) -> bool {
-        self.0.state.lock().patience.pay(doubt, is_connected)
+        let mut state = self.0.state.lock();
+        let was_calm = state.lateness() < TIMEOUT_MIN;
+        state.patience.earn_by_time(was_calm);
+        state.patience.pay(doubt, is_connected)
     }
 
     pub fn refund_hedge(&self) {
@@ -584,6 +595,7 @@ impl Peers {
         peer.crowd_delays =
             pong.as_ref().map(|pong| CrowdDelays::among(pong.delays.clone())).unwrap_or_default();
         (peer.pinged_at, peer.ping_ended_at, peer.pong) = (None, Some(now), pong);
+        peer.record.is_doubted = false;
         if peer.was_fit() {
             peer.unconfirmed_since = None;
         }

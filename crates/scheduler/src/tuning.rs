@@ -184,6 +184,9 @@ pub const HEDGES_PER_QUERY: f64 = 0.1;
 pub const PATIENCE_TIMES: u32 = 2;
 pub const PATIENCE_MIN: Duration = Duration::from_millis(4);
 
+/// Of calls that are made together, the last part in this many are stragglers if they fall behind the others.
+pub const STRAGGLER_PARTS: usize = 4;
+
 /// The stand-in for a call that is merely late is given up after this many times the patience, and no sooner than the
 /// second. By then it is the work that is large, and doing the largest work twice would cost more than all other hedges.
 pub const GUESS_LIFE_TIMES: u32 = 2;
@@ -198,6 +201,10 @@ pub const SILENCE_MIN: Duration = Duration::from_millis(6);
 /// Each call earns this part of a hedge, and a node saves up this many. A hedge that wins clearly is free.
 pub const HEDGES_PER_CALL: f64 = 0.02;
 pub const SAVED_CALL_HEDGES_MAX: f64 = 64.0;
+
+/// Unless machines are short of cores, a node also earns this many in each second. They take a fiftieth of the packets that
+/// a small machine can send, and let one that is seldom asked hedge the stragglers of every wave (journal/waves.md).
+pub const HEDGES_PER_SECOND: f64 = 20.0;
 
 /// A hedge that has to open a connection costs as much as this many. A cluster that is short of cores must not answer with handshakes.
 pub const HEDGES_PER_DIAL: f64 = 4.0;

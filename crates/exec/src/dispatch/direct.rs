@@ -1,4 +1,4 @@
-//! Runs a small stage as one [`Call`] to each node, which takes the rows along and brings the next ones back.
+//! Runs a stage as one [`Call`] to each node, which takes the rows along and brings the next ones back.
 //!
 //! Nothing then stays on those nodes, so they need no word of the query's end. The entry node's own tasks are a function
 //! call. Only an estimate says that the stage will give few rows. A task that finds many sends them on as a head would,
@@ -9,10 +9,12 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hexad_model::Result;
+use hexad_runtime::Pool;
 
 use super::relayed::HELD_BYTES_MAX;
 use super::stages::{Tally, Work};
 use super::{Anchor, Dispatcher, can_share_call};
+use crate::budget::Grant;
 use crate::physical::{self, ShardIndex};
 use crate::protocol::{Call, Output, Report};
 use crate::worker::{Context, hand_out};
@@ -21,18 +23,24 @@ use crate::worker::{Context, hand_out};
 const ROWS_BYTES_MAX: f64 = 65_536.0;
 /// Each task may return its equal part of this, so that some skew or a low estimate still needs no exchange.
 const RETURNED_BYTES_MAX: f64 = 4.0 * ROWS_BYTES_MAX;
+/// Rows that wait at a shuffle relay pin the next stage to it, and heads take a second trip. So where there are any, the entry
+/// node makes room for so many times the rows that it expects, up to so many bytes and one part in so many of its memory for queries.
+const ROOM_TIMES: f64 = 16.0;
+const ROOM_BYTES_MAX: usize = 8 << 20;
+const ROOM_PARTS: usize = 128;
 /// All tasks start at once, and may meet on the smallest node. These bound them, and all their copies of the query's text.
 pub(super) const TASKS_MAX: usize = 256;
 const COPIED_BYTES_MAX: usize = 1 << 20;
 
-/// `passing_bytes` are the rows that would come to the entry node only to be sent on.
-pub(super) fn suits(context: &Context, work: &Work, passing_bytes: f64) -> bool {
+/// How much the tasks may return between them, or `None` if the stage does not suit direct calls. If that is much, `room` holds
+/// it. `passing_bytes` are the rows that would come to the entry node only to be sent on.
+pub(super) fn make_room(context: &Context, work: &Work, passing_bytes: f64, room: &mut Grant) -> Option<f64> {
     let Work { pipelines, tasks, inputs, .. } = work;
     if tasks.len() > TASKS_MAX
         || context.header.takes_turns
         || !inputs.iter().all(|input| input.suits_direct_calls())
     {
-        return false;
+        return None;
     }
     let carried_bytes = inputs.iter().map(|input| input.carried_bytes).sum::<usize>() * pipelines.len()
         + tasks
@@ -41,9 +49,21 @@ pub(super) fn suits(context: &Context, work: &Work, passing_bytes: f64) -> bool 
             .map(|task| task.source.size_bytes())
             .sum::<usize>();
     let ops_bytes: usize = pipelines.iter().map(|pipeline| physical::size_bytes(&pipeline.ops)).sum();
-    passing_bytes.max(carried_bytes as f64) <= context.worker.tuned(ROWS_BYTES_MAX).min(RETURNED_BYTES_MAX)
-        && (ops_bytes + context.header.text_bytes()) * tasks.len() <= COPIED_BYTES_MAX
-        && context.may_call_directly(tasks.iter().map(|task| task.shard))
+    if (ops_bytes + context.header.text_bytes()) * tasks.len() > COPIED_BYTES_MAX
+        || !context.may_call_directly(tasks.iter().map(|task| task.shard))
+    {
+        return None;
+    }
+    let (bytes, worker) = (passing_bytes.max(carried_bytes as f64), &context.worker);
+    if context.header.cells.have_heads() && ROOM_TIMES * bytes > RETURNED_BYTES_MAX {
+        let most = ROOM_BYTES_MAX.min(worker.env.memory.limit(Pool::Query) / ROOM_PARTS) as f64;
+        let returned_bytes = (ROOM_TIMES * passing_bytes).min(most).max(RETURNED_BYTES_MAX);
+        if 2.0 * bytes <= worker.tuned(most).min(most) && room.try_reserve_spillable(returned_bytes as usize)
+        {
+            return Some(returned_bytes);
+        }
+    }
+    (bytes <= worker.tuned(ROWS_BYTES_MAX).min(RETURNED_BYTES_MAX)).then_some(RETURNED_BYTES_MAX)
 }
 
 impl Dispatcher<'_> {
@@ -52,6 +72,7 @@ impl Dispatcher<'_> {
         &mut self,
         work: Work,
         output: Output,
+        returned_bytes_max: f64,
         anchor: Option<&Anchor>,
     ) -> Result<(Arc<Output>, Tally)> {
         let context = self.context;
@@ -69,7 +90,7 @@ impl Dispatcher<'_> {
         }
         grant.reserve_required(handed_bytes, "handing rows to the shards")?;
         let equal_part = |bytes: f64| worker.tuned(bytes).min(bytes) / tasks.len() as f64;
-        let head_bytes_max = equal_part(RETURNED_BYTES_MAX).min(ROWS_BYTES_MAX) as usize;
+        let head_bytes_max = equal_part(returned_bytes_max).min(returned_bytes_max / 4.0) as usize;
         let output = Arc::new(Output {
             // A reply has the rows of many tasks, so not even the last ones may ride in it beyond their part.
             task_bytes_max: if output.is_for_entry() { head_bytes_max } else { output.task_bytes_max },
@@ -108,7 +129,9 @@ impl Dispatcher<'_> {
         } else {
             let mut running = FuturesUnordered::from_iter(context.calls(calls));
             while let Some(finished) = running.next().await {
-                add(finished?);
+                let (shard, report) = finished?;
+                context.pace(report.carried_rows()).await?;
+                add((shard, report));
             }
         }
         Ok((output, tally))

@@ -60,7 +60,7 @@ impl<'a> Dispatcher<'a> {
     pub(super) fn settle(&mut self, usage: Usage) -> Result<Spent> {
         let Context { worker, job, .. } = self.context;
         self.ending.note_epochs(&usage.epochs)?;
-        usage.slow_nodes.iter().for_each(|&node| worker.peers.check(node));
+        usage.slow_nodes.iter().for_each(|&node| worker.peers.doubt(node));
         job.charge(usage.expense);
         Ok(Spent::new(&usage, worker.env.node))
     }

@@ -21,6 +21,7 @@ pub(crate) mod scripted;
 mod spent;
 mod stages;
 mod stake;
+mod wave;
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -44,6 +45,7 @@ pub(crate) use self::request::{Bundled, Request, can_share_call, repeatable};
 pub(crate) use self::resources::Resources;
 pub(crate) use self::spent::Spent;
 pub use self::stake::Stake;
+pub(crate) use self::wave::Wave;
 use crate::physical::{RelationId, Route, ShardIndex};
 use crate::rows::Buffer;
 pub(crate) use crate::worker::{EdgeCopy, EdgeSet, SHARED_EDGES_MAX};

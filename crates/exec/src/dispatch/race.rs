@@ -5,7 +5,7 @@
 //!
 //! | when | for how long | paid from the budget |
 //! | --- | --- | --- |
-//! | the call takes much longer than its kind does | briefly, since the work may just be large | yes, unless it wins |
+//! | the call falls behind its [wave](super::wave), or takes much longer than its kind does | briefly, since the work may just be large | yes, unless it wins |
 //! | its node leaves a ping unanswered, or its replica lags | until one of them answers | until the silence is beyond doubt |
 //! | its node fails it | | no |
 //!
@@ -25,6 +25,7 @@ use hexad_scheduler::{CallKind, Doubt, Priority, Timing};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::request::{RUNS_MAX, Request};
+use super::wave::{Wave, falls_behind};
 use crate::protocol::{AttemptId, Target};
 use crate::worker::Worker;
 
@@ -66,6 +67,7 @@ impl Worker {
         self: &Arc<Self>,
         callee: Callee,
         message: M,
+        wave: Option<&Arc<Wave>>,
     ) -> Result<(NodeId, M::Reply)> {
         let node = callee.node;
         if !self.may_repeat(&callee, &message) {
@@ -73,7 +75,7 @@ impl Worker {
         }
         let (kind, began) = (CallKind::of::<M>(callee.priority), Instant::now());
         let (timing, is_shunned) = self.peers.begin_call(kind, node);
-        let race = |message| Race::new(self.clone(), callee, message, timing);
+        let race = |message| Race::new(self.clone(), callee, message, timing, wave.cloned());
         // A race is a task of its own, because a job would have to queue for a core at every look, and be charged for it.
         let tasks = &self.env.tasks;
         if self.budget.limits.scramble_plans && self.env.random.chance(SCRAMBLED_SHARE) {
@@ -87,6 +89,7 @@ impl Worker {
             biased;
             outcome = &mut call => Some(outcome),
             () = sleep_until(look_at) => None,
+            () = falls_behind(wave.map(Arc::as_ref), began) => None,
         };
         match outcome {
             Some(Ok(reply)) => {
@@ -112,6 +115,8 @@ struct Race<M: Request> {
     callee: Callee,
     message: M,
     timing: Timing,
+    wave: Option<Arc<Wave>>,
+    is_behind: bool,
     began: Instant,
     look_at: Instant,
     /// The oldest is first.
@@ -138,7 +143,7 @@ struct Run<T> {
 }
 
 impl<M: Request> Race<M> {
-    fn new(worker: Arc<Worker>, callee: Callee, message: M, timing: Timing) -> Self {
+    fn new(worker: Arc<Worker>, callee: Callee, message: M, timing: Timing, wave: Option<Arc<Wave>>) -> Self {
         let began = Instant::now();
         Self {
             worker,
@@ -146,6 +151,8 @@ impl<M: Request> Race<M> {
             has_guessed: message.is_passed_on() || callee.priority.is_long(),
             message,
             timing,
+            wave,
+            is_behind: false,
             began,
             look_at: began + timing.first_look,
             runs: Vec::new(),
@@ -197,6 +204,15 @@ impl<M: Request> Race<M> {
                 biased;
                 ended = next_end => Some(ended),
                 error = unreported, if is_reporting => return Err(error),
+                () = falls_behind(self.wave.as_deref(), self.began), if !self.is_behind => {
+                    self.is_behind = true;
+                    // Work that is not done twice on a guess is still moved if its node is silent.
+                    if !self.has_guessed {
+                        self.guess();
+                        continue;
+                    }
+                    None
+                }
                 () = sleep_until(self.look_at) => None,
             };
             match ended {
@@ -260,7 +276,11 @@ impl<M: Request> Race<M> {
         let mut outrun = self.runs.iter().filter(|run| run.began.elapsed() > took * 3 / 2).peekable();
         if winner.doubt.is_some() && outrun.peek().is_some() {
             winner.doubt.filter(|&doubt| doubt != Doubt::Certain).inspect(|_| peers.refund_hedge());
-            outrun.for_each(|run| peers.note_outrun(run.node));
+            // To fall behind a quick wave once is no fault, unless the node is still silent.
+            outrun.for_each(|run| match run.began.elapsed() >= self.timing.patience {
+                true => peers.note_outrun(run.node),
+                false => peers.doubt(run.node),
+            });
         }
         winner.node
     }
@@ -306,17 +326,25 @@ impl<M: Request> Race<M> {
             self.runs.pop();
             self.tried.retain(|&other| other != node);
             self.withdrawn += 1;
-        } else if !self.has_guessed && self.runs.len() == 1 && now >= self.began + self.timing.patience {
-            // If this node has queues, so have the others, whatever it has heard of them.
-            let node =
-                self.candidate().filter(|&node| self.is_idle(node) && self.is_idle(self.worker.env.node));
-            self.has_guessed = node.is_some_and(|node| self.try_start(node, Doubt::Late));
+        } else if self.is_behind
+            || now >= self.began + timing.patience && !self.wave.as_deref().is_some_and(Wave::is_mostly_out)
+        {
+            self.guess();
         }
         let newest = self.runs.last().map_or(now, |run| run.began);
         let interval_max =
             if silences.iter().any(|it| *it >= timing.silence) { TIMEOUT_MIN } else { LOOK_INTERVAL_MAX };
         self.look_at = now + tolerated(newest).min(interval_max);
         Ok(())
+    }
+
+    /// Asks one stand-in for a call that is late.
+    fn guess(&mut self) {
+        // If this node has queues, so have the others, whatever it has heard of them.
+        if !self.has_guessed && self.runs.len() == 1 && self.is_idle(self.worker.env.node) {
+            let node = self.candidate().filter(|&node| self.is_idle(node));
+            self.has_guessed = node.is_some_and(|node| self.try_start(node, Doubt::Late));
+        }
     }
 
     /// All that have been asked are silent.

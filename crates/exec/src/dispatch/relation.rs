@@ -84,7 +84,7 @@ pub(crate) struct Relation {
     pub(super) returned: Batch,
     /// Whether that gives any of them to several shards.
     pub(super) has_copies: bool,
-    /// The few that came here with their place known. A relation has these or `returned`, never both.
+    /// Those that came here with their place known. A relation has these or `returned`, never both.
     pub(super) kept: BTreeMap<ShardIndex, Arc<Batch>>,
     /// The size of the rows that are here, once each shard has been given its own.
     pub(super) carried_bytes: usize,

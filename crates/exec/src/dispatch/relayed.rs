@@ -24,6 +24,8 @@ impl Dispatcher<'_> {
         let (output, calls) = self.calls_to_heads(work, output);
         let (mut grant, mut delivered_bytes) = (context.grant(), 0);
         for (head, cell) in &calls {
+            context
+                .count_shipped(*head, cell.tasks.iter().flat_map(Task::carried).map(|rows| rows.len).sum());
             for delivery in &cell.deliveries {
                 delivery.held.iter().for_each(|held| self.ending.note_read(held, *head));
                 context.count_shipped(*head, delivery.rows.len);

@@ -4,7 +4,7 @@
 //!
 //! | | suits | who calls a shard | where the rows wait |
 //! | --- | --- | --- | --- |
-//! | [`direct`] | few nodes and few rows | the entry node | at the entry node |
+//! | [`direct`] | few nodes, and rows for which the entry node has room | the entry node | at the entry node |
 //! | [`relayed`](super::relayed) | anything | the head of its cell | at the shards and shuffle relays, unless they are few |
 //!
 //! Either way reads what the other has made, so the choice is made anew for each stage. A query that turns out to be
@@ -24,6 +24,8 @@ use crate::worker::{Addressed, Context};
 
 /// A task that has this much for each shard sends it there itself.
 const UNRELAYED_BYTES_PER_SHARD: f64 = 8_192.0;
+/// More rows than this are cut as they come back, which spares their readers a copy.
+const CUT_AT_ONCE_BYTES_MIN: usize = 16 << 10;
 /// About what a task takes before it starts: its source, and its place in a list or two.
 const TASK_LISTED_BYTES: usize = 512;
 
@@ -105,27 +107,35 @@ impl Dispatcher<'_> {
         };
         // The last rows come here by any way, so their size is no reason to take a longer one.
         let passing_bytes = if output.is_for_entry() { 0.0 } else { stage.expected_bytes };
-        let was_direct = direct::suits(context, &work, passing_bytes);
+        let mut room = context.grant();
+        let returned_bytes_max = direct::make_room(context, &work, passing_bytes, &mut room);
+        let was_direct = returned_bytes_max.is_some();
         let anchor = match self.anchor {
             Some(anchor) if anchor.prepare(context, &mut work, was_direct).await? => Some(anchor),
             _ => None,
         };
-        let (output, mut tally) = if was_direct {
-            self.run_direct(work, output, anchor).await?
-        } else {
-            Box::pin(self.run_relayed(work, output)).await?
+        let (output, mut tally) = match returned_bytes_max {
+            Some(bytes) => self.run_direct(work, output, bytes, anchor).await?,
+            None => Box::pin(self.run_relayed(work, output)).await?,
         };
         self.ending.running.clear();
 
-        let returned = Addressed::new(context, &self.layout.hubs, stage.route, tally.returned);
+        let mut returned = Addressed::new(context, &self.layout.hubs, stage.route, tally.returned);
         if was_direct {
             // Heads have done this for the rows that they return.
             tally.hub_rows += returned.hub_rows;
-            returned.receivers().for_each(|shard| _ = tally.parts.entry(shard).or_default());
+            if returned.copy_to.is_empty() && returned.delivered_bytes() > CUT_AT_ONCE_BYTES_MIN {
+                tally.kept.extend(
+                    std::mem::take(&mut returned).cut(|shard| shard).map(|(to, rows)| (to, rows.into())),
+                );
+            }
+            let receivers = returned.receivers().chain(tally.kept.keys().copied());
+            receivers.for_each(|shard| _ = tally.parts.entry(shard).or_default());
         }
         let kept_bytes: usize = tally.kept.values().map(|rows| rows.size_bytes()).sum();
         let carried_bytes = returned.delivered_bytes() + kept_bytes;
         let (has_copies, returned) = (returned.copy_to.len() > 1, returned.into_rows());
+        drop(room);
         grant.reserve_required(returned.size_bytes() + kept_bytes, "keeping rows between stages")?;
         let Tally { parts, held, kept, rows, hub_rows, senders, usage, .. } = tally;
         let relation = (!parts.is_empty()).then(|| {

@@ -221,7 +221,7 @@ impl Engine {
     async fn ask_ahead<M: Request>(&self, callee: Callee, request: M) -> Option<M::Reply> {
         match callee.node == self.worker.env.node {
             true => self.worker.env.net.call_in_place(request).await.ok(),
-            false => Some(self.worker.ask(callee, request).await.ok()?.1),
+            false => Some(self.worker.ask(callee, request, None).await.ok()?.1),
         }
     }
 }

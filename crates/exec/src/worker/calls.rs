@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 use tokio::sync::Semaphore;
 
 use super::{Context, Worker};
-use crate::dispatch::{Bundled, Callee};
+use crate::dispatch::{Bundled, Callee, Wave};
 use crate::physical::{ENTRY, ShardIndex};
 use crate::protocol::{Bundle, Copied, Scattered};
 
@@ -40,15 +40,16 @@ impl Context {
         &self,
         mut calls: Vec<(ShardIndex, M)>,
     ) -> impl Iterator<Item = impl Future<Output = Result<(ShardIndex, M::Reply)>>> {
-        let is_alone = calls.len() == 1;
+        let (is_alone, wave) = (calls.len() == 1, Wave::of(calls.len()));
         calls.sort_by_key(|(shard, _)| self.is_here(*shard));
-        calls.into_iter().map(move |(shard, message)| async move {
-            let reply = if is_alone || message.is_brief() {
-                self.call_alone(shard, message).await
+        calls.into_iter().zip(std::iter::repeat(wave)).map(move |((shard, message), wave)| async move {
+            let reply = if self.is_here(shard) && (is_alone || message.is_brief()) {
+                self.call_alone(shard, message).await?
             } else {
-                self.call(shard, message).await
+                self.ask(shard, message, wave.as_ref()).await?.1
             };
-            Ok((shard, reply?))
+            wave.inspect(|wave| wave.note_answer());
+            Ok((shard, reply))
         })
     }
 
@@ -178,12 +179,17 @@ pub(super) async fn pass_on<M: Scattered + Bundled>(
     bundle: Bundle<M>,
 ) -> Result<Vec<M::Reply>> {
     let (Bundle { attempt, calls }, worker) = (bundle, &worker);
+    let wave = &Wave::of(calls.len());
     let pass = |(node, call): (_, M)| async move {
-        match call.target().map(|target| Callee::new(node, target)) {
-            Some(callee) if worker.may_repeat(&callee, &call) => Ok(worker.ask(callee, call).await?.1),
+        let reply = match call.target().map(|target| Callee::new(node, target)) {
+            Some(callee) if worker.may_repeat(&callee, &call) => {
+                Ok(worker.ask(callee, call, wave.as_ref()).await?.1)
+            }
             _ if node == worker.env.node && call.is_brief() => worker.env.net.call_in_place(call).await,
             _ => worker.call(Some(attempt), node, call).await,
-        }
+        };
+        wave.iter().for_each(|wave| wave.note_answer());
+        reply
     };
     try_join_all(calls.into_iter().map(pass)).await
 }

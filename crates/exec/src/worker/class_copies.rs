@@ -149,7 +149,7 @@ impl Context {
             let (class, classes) = (call.class(), &self.worker.class_copies);
             let known = classes.latest(class);
             let call = CopyClass { known: known.as_ref().map(|set| set.digest()), ..call };
-            let (from, Some(ClassCopy { set: sent, changes })) = self.ask(shard, call).await? else {
+            let (from, Some(ClassCopy { set: sent, changes })) = self.ask(shard, call, None).await? else {
                 return Ok(None);
             };
             sent.iter().filter(|_| from != self.worker.env.node).for_each(|set| classes.keep(class, set));

@@ -15,7 +15,7 @@ use serde::Serialize;
 use smallvec::SmallVec;
 
 use super::{AttemptState, Origins, Worker};
-use crate::dispatch::{Callee, Request};
+use crate::dispatch::{Callee, Request, Wave};
 use crate::operator::{Copies, Federation, GraphState, Scope, Site, Terms, Verdicts, Workspace};
 use crate::physical::{RelationId, ShardIndex, Test};
 use crate::protocol::{Header, Input, Target, Transfer, Usage};
@@ -267,16 +267,21 @@ impl Context {
 
     /// Calls this attempt's replica of `shard`, or [another](crate::dispatch::Request) if that is late or fails.
     pub async fn call<M: Request>(&self, shard: ShardIndex, message: M) -> Result<M::Reply> {
-        Ok(self.ask(shard, message).await?.1)
+        Ok(self.ask(shard, message, None).await?.1)
     }
 
-    /// As [`Context::call`], with the node that has answered.
-    pub async fn ask<M: Request>(&self, shard: ShardIndex, message: M) -> Result<(NodeId, M::Reply)> {
+    /// As [`Context::call`], for a call that may be one of a `wave`. The node that has answered comes with the reply.
+    pub async fn ask<M: Request>(
+        &self,
+        shard: ShardIndex,
+        message: M,
+        wave: Option<&Arc<Wave>>,
+    ) -> Result<(NodeId, M::Reply)> {
         let (me, callee) = (self.worker.env.node, self.callee(shard, &message));
         if callee.node != me {
             self.measure(callee.node, &message);
         }
-        let (node, reply) = self.worker.ask(callee, message).await?;
+        let (node, reply) = self.worker.ask(callee, message, wave).await?;
         if node != me {
             self.measure(me, &reply);
         }

@@ -193,7 +193,8 @@ impl Switch {
     fn pipe(&self, from: NodeId, to: NodeId, dialled: (NodeId, NodeId)) -> (Box<Writer>, Box<Reader>) {
         let pipe = Arc::<Mutex<Pipe>>::default();
         let timer = Box::pin(sleep_until(Instant::now()));
-        let reader = Reader { switch: self.clone(), from, to, dialled, pipe: pipe.clone(), timer, has_entered: false };
+        let reader =
+            Reader { switch: self.clone(), from, to, dialled, pipe: pipe.clone(), timer, has_entered: false };
         (Box::new(Writer { switch: self.clone(), from, pipe }), Box::new(reader))
     }
 }
@@ -341,7 +342,8 @@ impl AsyncRead for Reader {
                 break;
             }
             // Timers go by whole milliseconds, and would make a short wait several times as long.
-            *arrival = Instant::now() + Duration::from_millis(state.pass(this.to, segment.len()).as_millis() as u64);
+            *arrival =
+                Instant::now() + Duration::from_millis(state.pass(this.to, segment.len()).as_millis() as u64);
         }
         if state.is_cut(this.from, this.to) || state.cut_calls.contains(&this.dialled) {
             state.held_up.push(context.waker().clone());
