@@ -27,8 +27,9 @@ use crate::patience::{CallKind, Doubt, Patience, Record, Timing};
 use crate::queue::CrowdDelays;
 use crate::tuning::{
     LATENESS_HALF_LIFE, LOST_AFTER_DIALLING, LOST_AFTER_LATE_PINGS, LOST_AFTER_MAX, PROBE_GAP_PER_NODE,
-    QUEUE_DELAY_MAX, ROUNDS_PER_TIMEOUT, SAMPLES_AVERAGED, SLOW_PING_HALF_LIFE, STEERING_MARGIN, TIMEOUT_MAX,
-    TIMEOUT_MIN, TIMEOUTS_PER_LAG, TOLERATED_LOSS_PARTS, UNAVAILABLE_AFTER, WATCH_GAP_PER_NODE,
+    QUEUE_DELAY_MAX, ROUNDS_PER_TIMEOUT, SAMPLES_AVERAGED, SLOW_PING_HALF_LIFE, SLOW_PINGS_PER_QUERY,
+    SLOWNESS_KEPT, STEERING_MARGIN, TIMEOUT_MAX, TIMEOUT_MIN, TIMEOUTS_PER_LAG, TOLERATED_LOSS_PARTS,
+    UNAVAILABLE_AFTER, WATCH_GAP_PER_NODE,
 };
 use crate::{Class, Priority, Scheduler};
 
@@ -195,6 +196,11 @@ impl Peer {
     fn fails_pings(&self, timeout: Duration) -> bool {
         let was_ready = self.pong.as_ref().is_some_and(|pong| pong.health.is_ready);
         (self.ping_ended_at.is_some() && !was_ready) || self.silence() > timeout
+    }
+
+    /// Its condition, if that is bad.
+    fn trouble(&self, class: Class, timeout: Duration) -> Option<Condition> {
+        Some(self.condition(class, timeout)).filter(|it| it.is_down || it.latency > STEERING_MARGIN)
     }
 
     fn condition(&self, class: Class, timeout: Duration) -> Condition {
@@ -523,9 +529,23 @@ impl Peers {
             let mut state = self.0.state.lock();
             let timeout = state.timeout();
             let peers = state.peers.iter_mut();
-            peers
-                .filter_map(|(&node, peer)| Some((node, self.trouble(node, peer, class, timeout)?)))
-                .collect()
+            let mut found = Vec::from_iter(
+                peers.filter_map(|(&node, peer)| Some((node, peer.trouble(class, timeout)?, peer))),
+            );
+            found.sort_by_key(|(_, _, peer)| peer.ping_ended_at);
+            let mut pings_left = SLOW_PINGS_PER_QUERY;
+            found.retain_mut(|(node, condition, peer)| {
+                if condition.is_down || peer.pinged_at.is_some() {
+                    self.watch(*node, peer, timeout);
+                } else if pings_left > 0 {
+                    self.watch(*node, peer, timeout);
+                    pings_left -= usize::from(peer.pinged_at.is_some());
+                } else {
+                    return peer.ping_ended_at.is_none_or(|at| at.elapsed() < SLOWNESS_KEPT);
+                }
+                true
+            });
+            found.into_iter().map(|(node, condition, _)| (node, condition)).collect()
         };
         let delay = self.0.scheduler.delay(class);
         let latency = delay.max(self.0.scheduler.crowd_delay(class));
@@ -560,15 +580,14 @@ impl Peers {
 
     /// The peer's condition if it is bad. The peer is then pinged again, so that its recovery is noticed.
     fn trouble(&self, node: NodeId, peer: &mut Peer, class: Class, timeout: Duration) -> Option<Condition> {
-        let condition = peer.condition(class, timeout);
-        if !condition.is_down && condition.latency <= STEERING_MARGIN {
-            return None;
-        }
+        peer.trouble(class, timeout).inspect(|_| self.watch(node, peer, timeout))
+    }
+
+    fn watch(&self, node: NodeId, peer: &mut Peer, timeout: Duration) {
         // A brief trouble is watched closely, and the end of a long one is noticed late by only a part of its length.
         let troubled_for = peer.troubled_since.get_or_insert_with(Instant::now).elapsed();
         let gap_max = WATCH_GAP_PER_NODE * self.0.env.net.known_nodes() as u32;
         self.ping_unless_recent(node, peer, (troubled_for / TOLERATED_LOSS_PARTS).min(gap_max).max(timeout));
-        Some(condition)
     }
 
     /// A peer gets at most one ping in each timeout. When everything is late, more would be a load of their own.
@@ -706,6 +725,29 @@ mod tests {
             unready.report_health(|| Health::GOOD);
             pings_in(2).await;
             assert!(!peers.is_down(2));
+        });
+    }
+
+    #[test]
+    fn a_query_pings_only_a_few_of_many_slow_peers_and_old_news_of_the_others_is_dropped() {
+        sim::run(1, async |world| {
+            let peers = start(&world, 1);
+            for node in 2..=51 {
+                let env = world.start(node);
+                Peers::start(&env, &Scheduler::new(&env))
+                    .report_health(|| Health { lag: TIMEOUT_MAX, ..Health::GOOD });
+                peers.check(node);
+            }
+            let slow_and_pinged_after = async |time: Duration| {
+                sleep(time).await;
+                let slow = peers.troubled(Class::default()).len();
+                (slow, peers.0.state.lock().peers.values().filter(|it| it.pinged_at.is_some()).count())
+            };
+            assert_eq!(slow_and_pinged_after(SLOWNESS_KEPT / 2).await, (50, SLOW_PINGS_PER_QUERY));
+            assert_eq!(
+                slow_and_pinged_after(SLOWNESS_KEPT * 3 / 4).await,
+                (2 * SLOW_PINGS_PER_QUERY, SLOW_PINGS_PER_QUERY)
+            );
         });
     }
 

@@ -155,6 +155,11 @@ pub const TIMEOUT_MAX: Duration = Duration::from_millis(600);
 /// this long between its pings for every node of the cluster, which makes 250 a second in all.
 pub const WATCH_GAP_PER_NODE: Duration = Duration::from_millis(4);
 
+/// The nodes of a full machine are all slow at once, and a ping for each of them from every query would keep it full. So a
+/// query asks only so many of the peers that are slow but answer. The news of the others counts for this long.
+pub const SLOW_PINGS_PER_QUERY: usize = 4;
+pub const SLOWNESS_KEPT: Duration = Duration::from_secs(10);
+
 /// A peer that owes a late reply, but answers its pings, is left alone for up to this long for every node of the cluster.
 /// Otherwise a shard with a queue gets ten pings for each call.
 pub const PROBE_GAP_PER_NODE: Duration = Duration::from_millis(1);
