@@ -101,3 +101,25 @@ fn a_query_that_waited_for_an_election_does_not_also_wait_for_the_old_leader() {
         assert_eq!((paths(&entry).await, entry.failed_attempts()), (PATHS, 0));
     });
 }
+
+/// One of `?b` has far more edges than the planner expects of any, so its task sends them to relays while the others return theirs.
+#[test]
+fn rows_that_came_back_are_joined_by_those_that_waited_at_a_relay() {
+    sim::run(4, async |world| {
+        let cluster = TestCluster::start(&world, NODES).await;
+        let triple =
+            |s: String, p: &str, o: String| [format!("<x:{s}"), format!("<x:{p}"), format!("<x:{o}")];
+        let (starts, usual, most) = (100, 30, 6_000);
+        let mut triples = Vec::from_iter((0..starts).map(|it| triple("a".into(), "p", format!("b{it}"))));
+        let edges = (0..starts * usual).map(|it| it / usual).chain(std::iter::repeat_n(0, most));
+        for (end, start) in edges.enumerate() {
+            triples.push(triple(format!("b{start}"), "q", format!("c{end}")));
+            triples.push(triple(format!("c{end}"), "r", format!("d{end}")));
+        }
+        triples
+            .extend((0..20_000).map(|it| triple(format!("other{it}"), ["q", "r"][it % 2], format!("e{it}"))));
+        cluster.insert(ENTRY, &triples).await.unwrap();
+        let pattern = "<x:a> <x:p> ?b . ?b <x:q> ?c . ?c <x:r> ?d";
+        assert_eq!(count_rows(&cluster.node(ENTRY), pattern).await, starts * usual + most);
+    });
+}

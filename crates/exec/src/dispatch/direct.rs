@@ -55,7 +55,7 @@ pub(super) fn make_room(context: &Context, work: &Work, passing_bytes: f64, room
         return None;
     }
     let (bytes, worker) = (passing_bytes.max(carried_bytes as f64), &context.worker);
-    if context.header.cells.have_heads() && ROOM_TIMES * bytes > RETURNED_BYTES_MAX {
+    if context.header.cells.have_heads() && ROOM_TIMES * bytes > worker.tuned(RETURNED_BYTES_MAX) {
         let most = ROOM_BYTES_MAX.min(worker.env.memory.limit(Pool::Query) / ROOM_PARTS) as f64;
         let returned_bytes = (ROOM_TIMES * passing_bytes).min(most).max(RETURNED_BYTES_MAX);
         if 2.0 * bytes <= worker.tuned(most).min(most) && room.try_reserve_spillable(returned_bytes as usize)

@@ -25,7 +25,7 @@ use crate::worker::{Addressed, Context};
 /// A task that has this much for each shard sends it there itself.
 const UNRELAYED_BYTES_PER_SHARD: f64 = 8_192.0;
 /// More rows than this are cut as they come back, which spares their readers a copy.
-const CUT_AT_ONCE_BYTES_MIN: usize = 16 << 10;
+const CUT_AT_ONCE_BYTES_MIN: f64 = 16_384.0;
 /// About what a task takes before it starts: its source, and its place in a list or two.
 const TASK_LISTED_BYTES: usize = 512;
 
@@ -124,7 +124,9 @@ impl Dispatcher<'_> {
         if was_direct {
             // Heads have done this for the rows that they return.
             tally.hub_rows += returned.hub_rows;
-            if returned.copy_to.is_empty() && returned.delivered_bytes() > CUT_AT_ONCE_BYTES_MIN {
+            if returned.copy_to.is_empty()
+                && returned.delivered_bytes() as f64 > context.worker.tuned(CUT_AT_ONCE_BYTES_MIN)
+            {
                 tally.kept.extend(
                     std::mem::take(&mut returned).cut(|shard| shard).map(|(to, rows)| (to, rows.into())),
                 );

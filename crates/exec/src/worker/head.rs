@@ -147,7 +147,12 @@ pub(crate) fn hand_out(
         bytes += rows.size_bytes();
         let rows = Arc::new(rows);
         let inputs = tasks.iter_mut().filter(|task| task.shard == shard).flat_map(|task| &mut task.inputs);
-        inputs.filter(|input| input.relation == relation).for_each(|input| input.rows = Some(rows.clone()));
+        for input in inputs.filter(|input| input.relation == relation) {
+            match &mut input.rows {
+                Some(carried) => Arc::make_mut(carried).append(Batch::clone(&rows)),
+                None => input.rows = Some(rows.clone()),
+            }
+        }
     }
     bytes
 }
