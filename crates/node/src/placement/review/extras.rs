@@ -213,9 +213,15 @@ impl Review<'_> {
                 if before <= BUSY_TIMES * mean {
                     break;
                 }
-                let is_free = |host: &NodeId| {
-                    extras.iter().all(|it| it.node != *host) && holders.iter().all(|(it, _)| it != host)
+                // Nodes of one machine share its cores and its network, so it lends one shard at a time, and to others.
+                let is_at_home =
+                    |other: NodeId| draft.members[&other].host() == draft.members[&holders[0].0].host();
+                let is_lent = |it: &Extra| {
+                    !it.is_ready && work.shards.get(&it.shard).is_some_and(|&(home, _)| is_at_home(home))
                 };
+                let may_lend = !extras.iter().any(is_lent);
+                let is_free =
+                    |&host: &NodeId| may_lend && !is_at_home(host) && extras.iter().all(|it| it.node != host);
                 let mut free =
                     Vec::from_iter(hosts.iter().copied().filter(is_free).map(|it| (it, work.nodes[&it])));
                 free.sort_by(|a, b| a.1.total_cmp(&b.1));

@@ -64,6 +64,20 @@ fn one_popular_key_is_served_by_most_nodes() {
 }
 
 #[test]
+fn a_busy_machine_lends_one_shard_at_a_time_and_only_to_other_machines() {
+    let mut model = Model::new(&[20], None);
+    let mut draft = Draft::of(&model.placement);
+    draft.members.values_mut().for_each(|it| it.peer_address = format!("machine{}:{}", it.id / 5, it.id));
+    model.placement = draft.finish();
+    model.demands = banded().map(|it| [it * 1000; 2]).collect();
+    while model.step() {
+        let unbuilt = model.placement.extras.iter().filter(|it| !it.is_ready);
+        assert!(BTreeSet::from_iter(unbuilt.map(|it| it.shard)).len() <= 1);
+    }
+    assert!(model.busiest_over_mean() <= 1.3 && model.placement.extras.iter().all(|it| it.node >= 5));
+}
+
+#[test]
 fn an_extra_takes_the_place_of_a_dead_replica() {
     let mut model = Model::new(&[20, 20, 20], None);
     model.ask(banded());
