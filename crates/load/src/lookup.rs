@@ -1,7 +1,7 @@
 //! Questions to a shard's dictionary, in requests of bounded size.
 
 use hexad_model::{Commit, Id, Result, ShardId, TermList, TermRef};
-use hexad_node::load::{IdsOf, IdsOfNew, TermsOf};
+use hexad_node::load::{IdsOf, IdsOfPacked, TermsOf};
 
 use crate::cluster::Cluster;
 
@@ -26,23 +26,21 @@ pub(crate) fn ids_since<'a>(
     at: Commit,
     terms: impl Iterator<Item = TermRef<'a>>,
 ) -> Result<Vec<Option<Id>>> {
-    let absent_at =
-        absent_at.filter(|_| !cluster.is_confined() && cluster.layout().format >= IdsOfNew::SINCE);
+    let is_packed = !cluster.is_confined() && cluster.layout().format >= IdsOfPacked::SINCE;
     let mut terms = terms.peekable();
     let mut ids = Vec::new();
-    let mut new =
-        IdsOfNew { absent_at: absent_at.unwrap_or(0), call: IdsOf { shard, at, terms: TermList::default() } };
+    let mut call = IdsOf { shard, at, terms: TermList::default() };
     while let Some(term) = terms.next() {
-        new.call.terms.push(term);
-        if new.call.terms.size_bytes() >= BATCH_BYTES
-            || new.call.terms.len() == IdsOf::TERMS_MAX
+        call.terms.push(term);
+        if call.terms.size_bytes() >= BATCH_BYTES
+            || call.terms.len() == IdsOf::TERMS_MAX
             || terms.peek().is_none()
         {
-            ids.extend(match absent_at {
-                Some(_) => cluster.ask_shard(shard, &new)?,
-                None => cluster.ask_shard(shard, &new.call)?,
+            ids.extend(match is_packed {
+                true => cluster.ask_shard(shard, &IdsOfPacked::new(&call, absent_at))?,
+                false => cluster.ask_shard(shard, &call)?,
             });
-            new.call.terms.clear();
+            call.terms.clear();
         }
     }
     Ok(ids)

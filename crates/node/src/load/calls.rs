@@ -4,9 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use hexad_log::{LoadId, LoadOutcome, LoadRecord, LoadStep, Outcome, Record};
-use hexad_model::{
-    Bands, Commit, Epoch, Error, Format, Id, Layout, NodeId, Order, Quad, Result, ShardId, TermList,
-};
+use hexad_model::{Bands, Commit, Epoch, Error, Id, Layout, NodeId, Order, Quad, Result, ShardId, TermList};
 use hexad_runtime::{Pool, Reservation};
 use hexad_store::Snapshot;
 use hexad_stored::named::Named;
@@ -368,7 +366,7 @@ impl IdsOf {
     /// The most terms that one call may have.
     pub const TERMS_MAX: usize = 8192;
 
-    async fn look_up(
+    pub(super) async fn look_up(
         self,
         node: &Node,
         find: impl FnOnce(&Snapshot, &TermList, &Bands) -> Result<Vec<Option<Id>>> + Send + 'static,
@@ -389,30 +387,6 @@ impl Call for IdsOf {
 
     async fn answer(self, node: &Node) -> Result<Self::Reply> {
         self.look_up(node, Snapshot::ids_of).await
-    }
-}
-
-/// As [`IdsOf`], for terms that had no id at the commit `absent_at`. Most of a large dictionary is older, and is not read.
-#[derive(Serialize, Deserialize)]
-pub struct IdsOfNew {
-    pub absent_at: Commit,
-    pub call: IdsOf,
-}
-
-impl IdsOfNew {
-    pub const SINCE: Format = Format::V17;
-}
-
-impl Call for IdsOfNew {
-    const PATH: &'static str = "/load/new-ids";
-    const TIMEOUT: Duration = IdsOf::TIMEOUT;
-    const WORKING_BYTES: usize = IdsOf::WORKING_BYTES;
-    type Reply = Vec<Option<Id>>;
-
-    async fn answer(self, node: &Node) -> Result<Self::Reply> {
-        self.call
-            .look_up(node, move |snapshot, terms, bands| snapshot.ids_of_new(terms, bands, self.absent_at))
-            .await
     }
 }
 

@@ -28,6 +28,7 @@ mod formats;
 mod graph_size;
 mod janitor;
 mod kept;
+mod packed;
 mod quotas;
 mod small;
 mod staging;
@@ -41,13 +42,14 @@ pub(crate) use backlog::{
 pub use bands::SetBands;
 pub use calls::{
     ADDRESSEE_HEADER, Audience, Call, CountQuads, GetAudience, GetDeadAfter, GetHistory, GetIntroducer,
-    GetLayout, History, INTRODUCER_HEADER, IdsOf, IdsOfNew, ListStaged, QuadsAfter, ReadCommit, TermsOf,
-    addressee, append_for_admin, first_terms, knows_introducer,
+    GetLayout, History, INTRODUCER_HEADER, IdsOf, ListStaged, QuadsAfter, ReadCommit, TermsOf, addressee,
+    append_for_admin, first_terms, knows_introducer,
 };
 pub(crate) use confined::answer_peers;
 pub use formats::{FORMATS_HEADER, check_formats, known_formats, wrong_version};
 pub use graph_size::CountTriples;
 pub(crate) use janitor::{expire_abandoned, expire_overlong, let_loads_overtake, remove_ended};
+pub use packed::IdsOfPacked;
 pub use quotas::Grant;
 pub(crate) use quotas::Quotas;
 pub use small::{SENT_AFTER_HEADER, WriteLoad, WriteQuads};

@@ -19,7 +19,7 @@ use hexad_node::backup::{
 use hexad_node::load::confined::{self, ConfinedClient};
 use hexad_node::load::{
     ADDRESSEE_HEADER, Audience, Call, CountQuads, CountTriples, FORMATS_HEADER, GetAudience, GetDeadAfter,
-    GetHistory, GetIntroducer, GetLayout, Grant, History, INTRODUCER_HEADER, IdsOf, IdsOfNew, ListStaged,
+    GetHistory, GetIntroducer, GetLayout, Grant, History, INTRODUCER_HEADER, IdsOf, IdsOfPacked, ListStaged,
     QuadsAfter, ReadCommit, SENT_AFTER_HEADER, SetBands, TermsOf, Upload, WriteLoad, WriteQuads, addressee,
     append_for_admin, check_formats, knows_introducer, wrong_version,
 };
@@ -53,7 +53,7 @@ pub fn routes() -> Router<Arc<Server>> {
         .route(GetLayout::PATH, post(answer::<GetLayout>))
         .route(ReadCommit::PATH, post(answer::<ReadCommit>))
         .route(IdsOf::PATH, post(answer::<IdsOf>))
-        .route(IdsOfNew::PATH, post(answer::<IdsOfNew>))
+        .route(IdsOfPacked::PATH, post(answer::<IdsOfPacked>))
         .route(TermsOf::PATH, post(answer_terms))
         .route(CountQuads::PATH, post(answer::<CountQuads>))
         .route(CountTriples::PATH, post(answer::<CountTriples>))
