@@ -132,7 +132,7 @@ and come 256 at a time. The first 300 queries of a cluster took about 50 message
 
 ## What remains
 
-- **The band for literals takes nearly all of a load's work on the dictionary.** At full size [that made most of 399 loaders fail](runs/forty-billion-again.md#the-load). With so many, hash the literals. [It stays the default](bounding-loaders.md#the-band-for-literals-stays-the-default).
+- **The band for literals takes nearly all of a load's work on the dictionary.** At full size [that made most of 399 loaders fail](runs/forty-billion-again.md#the-load). [It stayed the default](bounding-loaders.md#the-band-for-literals-stays-the-default) until a subject's shard had the text of its triples. Now it takes `--band-literals`.
 - A scan of a predicate, or from a hub, still has a task on every shard, since only the shards know that they have nothing.
 - The join order prices a hop as if it woke all shards.
 - A zone's first use of a rare predicate asks every shard, again after ten seconds.

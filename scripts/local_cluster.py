@@ -27,7 +27,8 @@ def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--store-cores", default=all_cores)
     parser.add_argument("--client-cores", default=all_cores)
     parser.add_argument("--port", default=7878)
-    parser.add_argument("--bands", nargs="?", const="all", choices=["all", "iris"], help="sets bands from a sample")
+    parser.add_argument("--bands", nargs="?", const="iris", choices=["all", "iris"], help="sets bands from a sample")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting of the nodes")
     parser.add_argument("--before-load", help="a shell command to run on the empty cluster, whose URL is $ENDPOINT")
     parser.add_argument("--tls", action=argparse.BooleanOptionalAction, help="between nodes, and for clients")
     parser.add_argument("--results", type=Path, help="a folder that keeps the reports")
@@ -77,6 +78,7 @@ def loaded_cluster(args: argparse.Namespace) -> Iterator[Cluster]:
         cluster.results.mkdir(parents=True, exist_ok=True)
         try:
             flags = [f"--nodes={args.nodes}", f"--memory={args.memory}", f"--port={args.port}"]
+            flags += [f"--set={setting}" for setting in args.set]
             if args.tls:
                 flags.append(f"--certificates={folder}/certificates")
                 os.environ["HEXAD_CA"] = f"{folder}/certificates/ca.pem"
@@ -91,7 +93,7 @@ def loaded_cluster(args: argparse.Namespace) -> Iterator[Cluster]:
             if args.bands:
                 with subprocess.Popen([*generate, "--part=1/10"], stdout=subprocess.PIPE) as sample:
                     bands = [*cluster.hexad, "cluster", "bands", f"--endpoint={cluster.urls[0]}", "-"]
-                    bands += ["--hash-literals"] * (args.bands == "iris")
+                    bands += ["--hash-literals" if args.bands == "iris" else "--weight=(literals)=1"]
                     subprocess.run(bands, stdin=sample.stdout, stdout=sys.stderr, check=True)
             with subprocess.Popen(generate, stdout=subprocess.PIPE) as graph:
                 load = [*cluster.hexad, "load", "-q", f"--endpoint={cluster.urls[0]}", f"--temp-dir={folder}"]

@@ -45,7 +45,7 @@ fn file(cluster: &Cluster, name: &str, text: &str) -> String {
 fn loaded_with_bands() -> Cluster {
     let cluster = builder().start();
     let data = &file(&cluster, "data.nt", &graph());
-    let said = run(&cluster, &["cluster", "bands", data], 0);
+    let said = run(&cluster, &["cluster", "bands", "--band-literals", data], 0);
     assert!(said.contains("(literals)"), "{said}");
     assert!((0..4).all(|kind| said.contains(&format!("http://e/kind{kind}/\n"))), "{said}");
     run(&cluster, &["load", data], 0);
@@ -186,7 +186,9 @@ fn bands_are_refused_after_the_first_term_and_for_samples_that_say_too_little() 
     assert!(set("<urn:a> <urn:b> <urn:c> .", &[], 1).contains("the sample has 1 triples"));
     let one_namespace = (0..4).fold(graph(), |text, kind| text.replace(&format!("kind{kind}/"), "thing/"));
     assert!(set(&one_namespace, &[], 1).contains("would gain nothing"));
-    assert!(set(&graph(), &["--dry-run"], 0).contains("Nothing was changed"));
+    let said = set(&graph(), &["--dry-run"], 0);
+    assert!(said.contains("Nothing was changed") && !said.contains("(literals)"), "{said}");
+    assert_eq!(set(&graph(), &["--dry-run", "--hash-literals"], 0), said);
 
     cluster.update(1, "INSERT DATA { <http://e/kind0/0> <urn:to> 1 }").ok();
     cluster.update(1, "DROP ALL").ok();

@@ -36,11 +36,14 @@ pub struct BandsArgs {
     /// The syntax: nt, nq, ttl, trig, rdf or jsonld [default: from each file's name; nq, which includes nt, for pipes]
     #[arg(long, value_parser = parse_format)]
     format: Option<RdfFormat>,
-    // Off by default. A search of all text then has every core, and a sample with too little text fills no disk. It is
-    // off because a query takes a fifth more CPU. Turn it on if searches of all text are most of the work, or if the
-    // share of text is unknown. See journal/bands.md.
-    /// Give literals no band. Searches of all text are then faster, and other queries take more messages
+    // Off by default. Before star files, it saved a fifth of a query's CPU among 133 shards. It is off because the band's nodes
+    // number nearly all terms of a load, which made 399 large ones take twice as long, and because a search of all text has only
+    // their cores. Turn it on if loads are few, and most queries filter or sort by text. See journal/bands.md.
+    /// Give literals a band too. Some queries then take fewer messages, and large loads and searches of all text are slower
     #[arg(long)]
+    band_literals: bool,
+    /// It is the default.
+    #[arg(long, hide = true, conflicts_with = "band_literals")]
     hash_literals: bool,
     /// Count a namespace, as the summary names it, as FACTOR times its size: above 1 if it is asked more than its size
     /// suggests. The other bands' nodes then need more disk. May be repeated
@@ -66,9 +69,10 @@ pub async fn bands(connection: Connection, args: BandsArgs) -> Result<()> {
     // A sample is often cut out of a larger file, and a statement more or less changes nothing.
     // One thread cuts a sample into the same chunks every time, so repeating the command gives the same bands.
     let settings = Settings { is_lenient: true, ..Settings::new(1, MEMORY_BYTES, std::env::temp_dir()) };
+    let weighs_literals = args.weight.iter().any(|(prefix, _)| prefix == choice::LITERAL_PREFIXES[0]);
+    let has_literal_band = !args.hash_literals && (args.band_literals || weighs_literals);
     interruptibly(Cluster::connect(connection).await?, move |cluster| {
-        let list =
-            choice::choose(&read_sample(cluster, &args, &settings)?, !args.hash_literals, &args.weight)?;
+        let list = choice::choose(&read_sample(cluster, &args, &settings)?, has_literal_band, &args.weight)?;
         if !args.dry_run {
             cluster.stop.check_signals()?;
             cluster.ask_anyone(&SetBands(list.clone()))?;
