@@ -45,7 +45,10 @@ A replica that holds up a load hurries, and hurrying now meant a wide pass over 
 8. **The limit is no longer the number that merges aim at.** A node of 3 GiB aims at 384 runs, and has loads wait from 640. Up to 1 GiB nothing has changed.
 9. **Once under sixteen loads are open, idle cores make any merge.** The other nodes had stood idle with some 37 runs.
 
-These three have not been run at that size. A replica that passes the higher limit still holds up every load, although its peers have the data.
+10. **A load waits for no replica while two other zones keep up.** That one takes runs up to its higher limit, and then stops its feed until it has merged. It does so only if two zones say that they will not, so no shard stops altogether.
+    Leaving it out of the load's holders would have marked it, and two such replicas in different zones stop all loads. In the simulation, 70 loads now pass a replica that cannot merge at all.
+
+These four have not been run at that size. A loader still waits for the slowest zone to take its files.
 
 ## What is left
 
