@@ -86,7 +86,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [A cluster is founded once](founding.md): its id, its epochs, and finding its members
 - [Placement, health and hubs](placement-and-hubs.md), and [when a voter may call itself ready](voter-leases.md)
 - [Catch-up and repair](catch-up-and-repair.md), [repair at full size](repair-at-size.md), and [moving and splitting shards](moving-shards.md)
-- [More copies, not more shards](more-copies.md)
+- [More copies, not more shards](more-copies.md), and [extra replicas of busy shards](extra-replicas.md)
 - [The transport](transport.md) and what its queues may hold, [datagrams and pings](datagrams.md), [the allocator](allocator.md), [starting a thousand nodes](launcher.md)
 - [Reading and writing RDF](reading-rdf.md): one reader, one definition of a valid term; [data as it is published](published-data.md); and [whole backups](backups.md)
 - [The workbench, and who may do what](workbench-and-access.md)
