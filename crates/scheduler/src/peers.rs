@@ -268,7 +268,7 @@ impl Peers {
 
     async fn itself_falls_silent(&self, node: NodeId) -> Duration {
         // Silence is counted in rounds, not read off a clock, so that a node that was itself frozen blames nobody.
-        let mut silent_rounds = 0;
+        let (began, mut silent_rounds) = (Instant::now(), 0);
         while silent_rounds < ROUNDS_PER_TIMEOUT {
             let (round_began, timeout) = (Instant::now(), self.timeout());
             sleep(timeout / ROUNDS_PER_TIMEOUT).await;
@@ -277,7 +277,7 @@ impl Peers {
             let has_failed = peer.ping_ended_at.is_some() && peer.pong.is_none();
             let is_silent = has_failed || peer.pinged_at.is_some_and(|at| at <= round_began);
             silent_rounds = if is_silent { silent_rounds + 1 } else { 0 };
-            self.ping_unless_recent(node, peer, timeout);
+            self.ping_for_call(node, peer, began, timeout);
             if !peer.lag().is_zero() && peer.ping_ended_at.is_some_and(|at| at >= round_began) {
                 return peer.lag();
             }
@@ -369,11 +369,15 @@ impl Peers {
         let said = peer.pong.as_ref().map_or(Duration::MAX, |pong| pong.health.lag);
         let is_news = peer.ping_ended_at.is_some_and(|at| at >= began);
         let silence = peer.silence().max(if is_news { said } else { Duration::ZERO });
-        // A peer that is only busy has many late calls, and their pings must not be what keeps it so.
+        self.ping_for_call(node, peer, began, gap / 2);
+        silence
+    }
+
+    /// A peer that is only busy has many late calls, and their pings must not be what keeps it so.
+    fn ping_for_call(&self, node: NodeId, peer: &mut Peer, began: Instant, gap_min: Duration) {
         let age_at_answer = peer.ping_ended_at.map_or(Duration::ZERO, |at| at - began);
         let gap_max = TIMEOUT_MAX.min(PROBE_GAP_PER_NODE * self.0.env.net.known_nodes() as u32);
-        self.ping_unless_recent(node, peer, (gap / 2).max(gap_max.min(2 * age_at_answer)));
-        silence
+        self.ping_unless_recent(node, peer, gap_min.max(gap_max.min(2 * age_at_answer)));
     }
 
     /// Pays for making a call a second time, if the budget allows it.
@@ -700,6 +704,19 @@ mod tests {
             assert!((2..=4).contains(&busy.env().net.traffic().messages_received));
             world.pause(2);
             timeout(TIMEOUT_MAX, async { while !look().await {} }).await.unwrap();
+        });
+    }
+
+    #[test]
+    fn among_a_thousand_nodes_a_pinned_call_pings_seldom_and_still_sees_a_freeze() {
+        sim::run(1, async |world| {
+            let (peers, busy) = (start(&world, 1), start(&world, 2));
+            (1..=1000).for_each(|node| peers.env().net.set_address(node, "anywhere"));
+            let mut silence = std::pin::pin!(peers.falls_silent(2));
+            assert!(timeout(5 * TIMEOUT_MAX, &mut silence).await.is_err());
+            assert!(busy.env().net.traffic().messages_received <= 8);
+            world.pause(2);
+            timeout(TIMEOUT_MAX + 2 * TIMEOUT_MIN, silence).await.unwrap();
         });
     }
 
