@@ -547,3 +547,32 @@ fn keys_that_no_context_mentions_are_named_once() {
     named.sort_unstable();
     assert_eq!(named, ["age", "consent"]);
 }
+
+#[test]
+fn tables_are_loaded_through_a_mapping_with_every_guard_of_a_release() {
+    let (cluster, folder) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    let (root, whole) = (folder.path(), folder.path().to_str().unwrap());
+    let text =
+        "CONSTRUCT { ?s <urn:p> ?n } { BIND(IRI(CONCAT('urn:', ?id)) AS ?s) BIND(xsd:integer(?size) AS ?n) }";
+    let mapping = &format!("--mapping={}", write(cluster.dir(), "mapping.rq", text));
+    let rows: String = (0..70_000).map(|row| format!("{row:05};1\r\n")).collect();
+    let long =
+        write(root, "a.csv.zst", zstd::encode_all(format!("id;size\r\n{rows}").as_bytes(), 1).unwrap());
+    let short = write(root, "b.tsv", "size\tid\n2\tb\n3\t\n");
+    assert!(load(&cluster, &[&long], 1).contains("needs --mapping"));
+    assert!(load(&cluster, &[mapping, whole], 0).contains("b.tsv: line 3 gave no triple"));
+    let count = || cluster.select(1, "SELECT (SUM(?n) AS ?sum) { GRAPH <urn:g> { ?s <urn:p> ?n } }").concat();
+    assert_eq!((count(), subjects(&cluster)[7].as_str()), (vec!["70002".to_owned()], "<urn:00007>"));
+
+    assert!(load(&cluster, &[mapping, &short], 1).contains("--allow-shrink"));
+    for name in ["c.csv.part", "c.txt"] {
+        let stray = write(root, name, "id,size\nc,1\n");
+        assert!(load(&cluster, &[mapping, whole], 1).contains(name));
+        std::fs::remove_file(stray).unwrap();
+    }
+    write(root, "c.csv", "id,size\nc,4\nd,n/a\n");
+    assert!(load(&cluster, &[mapping, whole], 1).contains("c.csv: line 3, column 2 (size): \"n/a\""));
+    assert_eq!(count(), ["70002"]);
+    assert!(load(&cluster, &[mapping, "--lenient", whole], 0).contains("c.csv: left out: line 3, column 2"));
+    assert_eq!(count(), ["70006"]);
+}

@@ -76,7 +76,7 @@ pub fn format_of_name(name: &str) -> Option<RdfFormat> {
 }
 
 /// The last extension that is not that of a compression, in lower case.
-pub(crate) fn extension(name: &str) -> Option<String> {
+pub fn extension(name: &str) -> Option<String> {
     Some(without_compression_suffix(name).unwrap_or(name).rsplit_once('.')?.1.to_ascii_lowercase())
 }
 

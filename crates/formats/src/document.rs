@@ -31,6 +31,15 @@ pub(crate) fn without_byte_order_marks(mut line: &[u8]) -> &[u8] {
     line
 }
 
+/// The text of CSV or TSV, without its byte-order mark. It is refused as a document is, if it is something else or has a hole.
+pub fn table_text<R: Read>(mut text: R) -> Result<impl Read + use<R>> {
+    let mut start = Vec::new();
+    text.by_ref().take(foreign::START_BYTES as u64).read_to_end(&mut start).map_err(unreadable)?;
+    foreign::refuse_by_start(&start)?;
+    foreign::refuse_wide_encoding(&start)?;
+    Ok(WithoutHoles::new(std::io::Cursor::new(without_byte_order_marks(&start).to_vec()).chain(text)))
+}
+
 /// Takes what a reader finds. An error from any method ends the reading, and is returned unchanged.
 pub trait Sink {
     /// Takes a subject, a predicate and an object, and the graph unless it is the default one.

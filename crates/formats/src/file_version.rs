@@ -29,6 +29,15 @@ impl FileVersion {
     pub fn reader(self, file: File) -> impl Read + Send {
         Unchanged { file, version: self }
     }
+
+    /// Fails unless `file` is still of this version.
+    pub fn check(self, file: &File) -> io::Result<()> {
+        if Self::of(&file.metadata()?) == self { Ok(()) } else { Err(changed()) }
+    }
+}
+
+fn changed() -> io::Error {
+    io::Error::other("it has changed since the load began; load it again once it is complete")
 }
 
 struct Unchanged {
@@ -43,13 +52,10 @@ impl Read for Unchanged {
             return Ok(count);
         }
         // A network's file system may give stale metadata, so the place of the end counts too.
-        let ends_as_expected = self.file.stream_position()? == self.version.size_bytes;
-        if !ends_as_expected || FileVersion::of(&self.file.metadata()?) != self.version {
-            return Err(io::Error::other(
-                "it has changed since the load began; load it again once it is complete",
-            ));
+        if self.file.stream_position()? != self.version.size_bytes {
+            return Err(changed());
         }
-        Ok(0)
+        self.version.check(&self.file).map(|()| 0)
     }
 }
 

@@ -10,6 +10,7 @@ use crate::document::BYTE_ORDER_MARK;
 pub(crate) const START_BYTES: usize = 4096;
 
 const ROBOT: &str = "convert it with ROBOT: `robot convert --input FILE --output FILE.ttl`";
+const SAVE_AS_CSV: &str = "save its sheet as \"CSV UTF-8\", and load that with --mapping";
 
 struct Foreign {
     name: &'static str,
@@ -21,7 +22,7 @@ struct Foreign {
 
 const OWL_XML: Foreign =
     Foreign { name: "OWL/XML (not RDF/XML)", extension: "owx", starts: &[], remedy: ROBOT };
-const FORMATS: [Foreign; 6] = [
+const FORMATS: [Foreign; 8] = [
     Foreign {
         name: "the OBO format",
         extension: "obo",
@@ -51,8 +52,10 @@ const FORMATS: [Foreign; 6] = [
         name: "a ZIP archive",
         extension: "zip",
         starts: &["PK\x03\x04"],
-        remedy: "unpack it with `unzip`, and load the folder",
+        remedy: "unpack it with `unzip`, and load the folder. Save a workbook as CSV",
     },
+    Foreign { name: "an Excel workbook", extension: "xlsx", starts: &[], remedy: SAVE_AS_CSV },
+    Foreign { name: "an Excel workbook", extension: "xls", starts: &[], remedy: SAVE_AS_CSV },
 ];
 
 impl Foreign {

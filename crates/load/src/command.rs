@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use hexad_model::{Error, Result};
+use hexad_tables::Quotes;
 use oxrdf::NamedNode;
-use oxrdfio::RdfFormat;
 
 use crate::cluster::{Cluster, Connection};
 use crate::input::contexts::parse_place;
-use crate::input::source::{Folder, Source, parse_format};
+use crate::input::source::{Expected, Folder, NEEDS_MAPPING, Source, Syntax, parse_syntax};
+use crate::input::tables::read_mapping;
 use crate::load::{Failure, Inputs, Report, StagedReport};
 use crate::progress::interrupted;
 use crate::settings::Settings;
@@ -26,13 +27,21 @@ const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Debug, clap::Args)]
 pub struct LoadArgs {
-    /// Files or folders of N-Triples, N-Quads, Turtle, TriG, RDF/XML or JSON-LD; plain, gzip, zstd, xz or bzip2. With
-    /// `-` or none, standard input
+    /// Files or folders of N-Triples, N-Quads, Turtle, TriG, RDF/XML or JSON-LD, or with --mapping of CSV, TSV or
+    /// Parquet; plain, gzip, zstd, xz or bzip2. With `-` or none, standard input
     #[arg(value_name = "FILE")]
     files: Vec<PathBuf>,
     /// The syntax: nt, nq, ttl, trig, rdf or jsonld [default: from each file's name; nq, which includes nt, for pipes]
-    #[arg(long, value_parser = parse_format)]
-    format: Option<RdfFormat>,
+    #[arg(long, value_parser = parse_syntax)]
+    format: Option<Syntax>,
+    /// A file with a CONSTRUCT that makes triples of each row of a table. Each column is a variable
+    #[arg(long, value_name = "FILE.rq")]
+    mapping: Option<PathBuf>,
+    // Off by default, and it has no gain to measure. It is off because spreadsheets, R and pandas quote cells, in TSV
+    // too. Turn it on for a table that never does, as those of KGX. See journal/tables-in.md.
+    /// With --mapping, take quotes in CSV and TSV as text, and not as the ends of a cell
+    #[arg(long, requires = "mapping")]
+    no_quotes: bool,
     /// The graph for triples that name none; with it, the write role is enough [default: the default graph]
     #[arg(long, value_name = "IRI", value_parser = parse_graph)]
     graph: Option<NamedNode>,
@@ -73,6 +82,20 @@ pub struct LoadArgs {
     resources: Resources,
 }
 
+impl LoadArgs {
+    fn expected(&self) -> Result<Expected> {
+        match (self.format, self.mapping.is_some()) {
+            (Some(Syntax::Table), false) => Err(Error::Invalid(NEEDS_MAPPING.into())),
+            (Some(Syntax::Rdf(_)), true) => {
+                Err(Error::Invalid("--mapping is for csv, tsv and parquet".into()))
+            }
+            (Some(syntax), _) => Ok(Expected::Given(syntax)),
+            (None, true) => Ok(Expected::Tables),
+            (None, false) => Ok(Expected::Documents),
+        }
+    }
+}
+
 /// What a load may use of the machine that it is started on.
 #[derive(Debug, clap::Args)]
 pub(crate) struct Resources {
@@ -104,7 +127,14 @@ pub async fn load(connection: Connection, mut args: LoadArgs) -> ExitCode {
     if args.files.is_empty() {
         args.files.push("-".into());
     }
+    let mapping = args.mapping.as_deref().map(|path| read_mapping(path, args.base.as_deref())).transpose();
+    let (mapping, expected) = match mapping.and_then(|mapping| Ok((mapping, args.expected()?))) {
+        Ok(both) => both,
+        Err(error) => return nothing_changed(&error),
+    };
     let settings = Settings {
+        mapping,
+        quotes: if args.no_quotes { Quotes::AreText } else { Quotes::Enclose },
         graph: args.graph,
         replaces_graph: args.replace,
         refuses_empty_sources: args.replace && !args.allow_empty,
@@ -114,12 +144,12 @@ pub async fn load(connection: Connection, mut args: LoadArgs) -> ExitCode {
         ..args.resources.settings()
     };
     let sources =
-        args.files.iter().map(|path| Source::all_at(path, args.format, args.base.as_deref(), args.replace));
+        args.files.iter().map(|path| Source::all_at(path, expected, args.base.as_deref(), args.replace));
     let sources = match args.files.iter().filter(|path| path.as_os_str() == "-").count() {
         0 | 1 => sources.collect::<Result<Vec<_>>>().map(|sources| sources.into_iter().flatten().collect()),
         _ => Err(Error::Invalid("standard input can be read only once".into())),
     };
-    let folders = args.files.iter().filter_map(|path| Folder::at(path, args.format)).collect();
+    let folders = args.files.iter().filter_map(|path| Folder::at(path, expected)).collect();
     run(connection, settings, |cluster, settings| {
         let sources = sources.map_err(Failure::NothingChanged)?;
         crate::load::load(
@@ -153,10 +183,7 @@ pub(crate) async fn run(
             }
             ExitCode::SUCCESS
         }
-        Err(Failure::NothingChanged(error)) => {
-            eprintln!("error: {error}\nNothing was loaded.");
-            ExitCode::from(NOTHING_CHANGED)
-        }
+        Err(Failure::NothingChanged(error)) => nothing_changed(&error),
         Err(Failure::OutcomeUnknown(error)) => {
             eprintln!(
                 "error: {error}\nIt is not known whether the load committed: all of it did, or none of it."
@@ -164,6 +191,11 @@ pub(crate) async fn run(
             ExitCode::from(OUTCOME_UNKNOWN)
         }
     }
+}
+
+fn nothing_changed(error: &Error) -> ExitCode {
+    eprintln!("error: {error}\nNothing was loaded.");
+    ExitCode::from(NOTHING_CHANGED)
 }
 
 /// Runs `work`, and tells it to stop on Ctrl-C or SIGTERM. It is an error if the work then does not.

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use hexad_model::Term;
+use hexad_tables::{Mapping, Quotes};
 use oxrdf::NamedNode;
 
 /// For the program itself, its connections and the counts of hubs.
@@ -43,6 +44,9 @@ pub(crate) struct Settings {
     pub is_lenient: bool,
     /// Where JSON-LD contexts may be fetched from.
     pub context_places: Vec<reqwest::Url>,
+    /// What makes triples of the inputs, if they are tables.
+    pub mapping: Option<Mapping>,
+    pub quotes: Quotes,
     pub origin: Origin,
 }
 
@@ -62,6 +66,8 @@ impl Settings {
             has_one_graph: false,
             is_lenient: false,
             context_places: Vec::new(),
+            mapping: None,
+            quotes: Quotes::Enclose,
             origin: Origin::Documents,
         }
     }

@@ -16,7 +16,7 @@ use oxrdfio::RdfFormat;
 use self::sample::Sample;
 use crate::cluster::{Cluster, Connection};
 use crate::command::interruptibly;
-use crate::input::source::{Source, parse_format};
+use crate::input::source::{Expected, Source, Syntax, parse_format};
 use crate::partitions::Partitions;
 use crate::scratch::ScratchSpace;
 use crate::session::{unexpected, until_allowed};
@@ -91,9 +91,10 @@ pub async fn bands(connection: Connection, args: BandsArgs) -> Result<()> {
 }
 
 fn read_sample(cluster: &Cluster, args: &BandsArgs, settings: &Settings) -> Result<Sample> {
+    let expected = args.format.map_or(Expected::Documents, |format| Expected::Given(Syntax::Rdf(format)));
     let mut sources = Vec::new();
     for path in &args.files {
-        sources.extend(Source::all_at(path, args.format, None, false)?);
+        sources.extend(Source::all_at(path, expected, None, false)?);
     }
     let (partitions, space) =
         (Partitions::new(&cluster.layout()), ScratchSpace::new(settings.temp_dir.clone()));

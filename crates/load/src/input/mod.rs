@@ -1,6 +1,6 @@
 //! Step 1: reads every input into chunks. Nothing is sent to the cluster until all of it has parsed.
 //!
-//! Reader threads decompress, and cut the line-based syntaxes into blocks. Parser threads take a block or a
+//! Reader threads decompress, and cut tables and the line-based syntaxes into blocks. Parser threads take a block or a
 //! whole document at a time, and each fills a chunk of its own.
 
 mod allowance;
@@ -10,6 +10,7 @@ mod ill_typed;
 mod imports;
 mod notes;
 pub(crate) mod source;
+pub(crate) mod tables;
 pub(crate) mod unfinished;
 
 use std::sync::Arc;
@@ -19,13 +20,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use crossbeam_channel::{Receiver, Sender};
 use hexad_formats::{BlankNodes, Block, Document, RemoteContext, Sink};
 use hexad_model::{Error, Result, TermParts};
+use hexad_tables::{Barren, Part};
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 
 use self::allowance::{Allowance, SharedMemory};
 use self::chunk::{ChunkBuilder, Parsed};
 use self::contexts::Contexts;
-use self::source::Source;
+use self::source::{Source, Syntax};
 use crate::cluster::Cluster;
 use crate::parallel;
 use crate::partitions::Partitions;
@@ -48,6 +50,7 @@ const BUFFER_BYTES_KEPT: usize = 4 * BLOCK_BYTES;
 enum Text {
     Block(Block),
     WholeDocument,
+    Rows(Part),
 }
 
 struct Work {
@@ -59,8 +62,8 @@ struct Work {
 
 struct Input<'a> {
     sources: &'a [Source],
-    /// How to read each source.
-    documents: Vec<Document>,
+    /// How to read each source, unless it is a table.
+    documents: Vec<Option<Document>>,
     settings: &'a Settings,
     progress: &'a ProgressBar,
     stop: &'a Stop,
@@ -86,6 +89,7 @@ struct Counts {
     left_out: AtomicU64,
     /// Whether any of the latter does not even look like a statement.
     has_other_text: AtomicBool,
+    barren_rows: Mutex<Barren>,
 }
 
 impl Counts {
@@ -129,7 +133,10 @@ pub(crate) fn parse(
             Origin::Documents => BlankNodes::Fresh(rand::random()),
             Origin::Backup => BlankNodes::Restored,
         };
-        Document::new(source.format, source.base_iri.as_deref(), blank_nodes)
+        match source.syntax {
+            Syntax::Rdf(format) => Document::new(format, source.base_iri.as_deref(), blank_nodes).map(Some),
+            Syntax::Table => Ok(None),
+        }
     };
     let documents = sources.iter().map(document).collect::<Result<_>>()?;
     let (error, spare_buffers, too_long) = Default::default();
@@ -176,6 +183,9 @@ pub(crate) fn parse(
                 return Err(Error::Invalid(format!("{error} (statements with such a term: {count})")));
             }
             for (source, counts) in sources.iter().zip(&input.counts) {
+                if let Some(warning) = counts.barren_rows.lock().warning() {
+                    progress.suspend(|| eprintln!("warning: {}: {warning}.", source.name));
+                }
                 counts.check(settings).map_err(|error| naming(source, error))?;
             }
             let parsed = parsed.into_inner();
@@ -301,7 +311,11 @@ impl Input<'_> {
     /// itself wait for the large allowance. There are as many parsers as readers, so the reader that holds the
     /// allowance then always finds a parser that is free.
     fn send(&self, parsers: &Sender<Work>, place: Place, text: Text) -> bool {
-        let is_short = matches!(&text, Text::Block(block) if block.text.capacity() <= BUFFER_BYTES_KEPT);
+        let is_short = match &text {
+            Text::Block(block) => block.text.capacity() <= BUFFER_BYTES_KEPT,
+            Text::Rows(part) => !part.is_long(),
+            Text::WholeDocument => false,
+        };
         let (_unfinished, finished) = (!is_short).then(|| crossbeam_channel::bounded(0)).unzip();
         let is_sent = !self.is_moot(place) && parsers.send(Work { place, text, _unfinished }).is_ok();
         if let Some(finished) = finished.filter(|_| is_sent) {
@@ -311,13 +325,14 @@ impl Input<'_> {
     }
 
     fn read(&self, index: usize, parsers: &Sender<Work>) {
-        if !self.documents[index].is_line_based() {
+        let Some(document) = &self.documents[index] else { return self.read_table(index, parsers) };
+        if !document.is_line_based() {
             self.send(parsers, (index, 0), Text::WholeDocument);
             return;
         }
         let allowance = self.allowance();
         let mut blocks = match self.sources[index].read(self.progress, self.settings, &allowance) {
-            Ok(text) => self.documents[index].blocks(text, BLOCK_BYTES, self.settings.is_lenient),
+            Ok(text) => document.blocks(text, BLOCK_BYTES, self.settings.is_lenient),
             Err(error) => return self.fail((index, 0), error),
         };
         loop {
@@ -340,7 +355,8 @@ impl Input<'_> {
 
     fn parse_all(&self, work: &Receiver<Work>, mut chunk: ChunkBuilder<'_>) {
         for Work { place, text, _unfinished } in work.iter().filter(|work| !self.is_moot(work.place)) {
-            let (document, allowance) = (&self.documents[place.0], self.allowance());
+            let document = || self.documents[place.0].as_ref().expect("only a table has no document");
+            let allowance = self.allowance();
             let mut sink = ChunkSink {
                 input: self,
                 source: &self.sources[place.0],
@@ -351,7 +367,7 @@ impl Input<'_> {
             };
             let parsed = match text {
                 Text::Block(block) => {
-                    let parsed = document.read_block(&block, &mut sink);
+                    let parsed = document().read_block(&block, &mut sink);
                     if block.text.capacity() <= BUFFER_BYTES_KEPT {
                         self.spare_buffers.lock().push(block.text);
                     }
@@ -359,7 +375,9 @@ impl Input<'_> {
                 }
                 Text::WholeDocument => self.sources[place.0]
                     .read(self.progress, self.settings, &allowance)
-                    .and_then(|text| document.read(text, &mut sink)),
+                    .and_then(|text| document().read(text, &mut sink)),
+                Text::Rows(part) => (part.map(self.mapping(), &mut sink))
+                    .map(|barren| self.counts[place.0].barren_rows.lock().add(barren)),
             };
             sink.counts.given.fetch_add(sink.quad_count, Relaxed);
             parsed.unwrap_or_else(|error| self.fail(place, error));

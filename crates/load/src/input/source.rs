@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use hexad_formats::{FileVersion, decompress_reserving, format_of_name, refuse_by_name};
 use hexad_model::{Error, Result, iri_of_url};
+use hexad_tables::is_name_of_table;
 use indicatif::ProgressBar;
 use oxrdfio::{JsonLdProfileSet, RdfFormat};
 use walkdir::{DirEntry, WalkDir};
@@ -38,22 +39,37 @@ const NOTE_SUFFIXES: [&str; 12] = [
     ".sig",
     ".metalink",
 ];
+pub(crate) const NEEDS_MAPPING: &str = "a table needs --mapping FILE.rq: a CONSTRUCT that makes triples of each row, with the columns as variables";
 const GROUP_OR_OTHERS_MAY_READ: u32 = 0o044;
 
 pub(crate) type Reader = Box<dyn Read + Send>;
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Syntax {
+    Rdf(RdfFormat),
+    /// CSV, TSV or Parquet, which its first bytes tell apart.
+    Table,
+}
+
+/// What the command line says of the inputs' syntax.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Expected {
+    /// Their names are of no account.
+    Given(Syntax),
+    Documents,
+    Tables,
+}
+
 /// A folder that is named as an input.
 pub(crate) struct Folder {
     path: PathBuf,
-    /// Whether its files' names are of no account.
-    has_format: bool,
+    expected: Expected,
 }
 
 impl Folder {
     /// `None` if `path` is no folder.
-    pub fn at(path: &Path, format: Option<RdfFormat>) -> Option<Self> {
-        (path != Path::new("-") && path.is_dir())
-            .then(|| Self { path: path.to_owned(), has_format: format.is_some() })
+    pub fn at(path: &Path, expected: Expected) -> Option<Self> {
+        (path != Path::new("-") && path.is_dir()).then(|| Self { path: path.to_owned(), expected })
     }
 
     /// All that is in and below it, and is not hidden, unless by `rsync`.
@@ -69,8 +85,12 @@ impl Folder {
 
     /// A file in a format that cannot be read is part of the data too, and so is an error.
     pub fn is_data(&self, name: &str) -> bool {
-        !is_rsyncs(Path::new(name))
-            && (self.has_format || format_of_name(name).is_some() || refuse_by_name(name).is_err())
+        let is_expected = match self.expected {
+            Expected::Given(_) => true,
+            Expected::Documents => format_of_name(name).is_some(),
+            Expected::Tables => is_name_of_table(name),
+        };
+        !is_rsyncs(Path::new(name)) && (is_expected || refuse_by_name(name).is_err())
     }
 
     /// Whether a file of this name is data that is still being downloaded.
@@ -84,11 +104,13 @@ impl Folder {
 }
 
 /// Whether a file plainly holds no data, by its name and by its text. `release.n3` and `genes.ttl.txt` may.
-fn is_note(entry: &DirEntry) -> bool {
+fn is_note(entry: &DirEntry, expected: Expected) -> bool {
     let name = entry.file_name().to_string_lossy().to_ascii_lowercase();
     // Such a one may quote a statement as an example.
     let is_prose = NOTE_PREFIXES.iter().any(|prefix| name.starts_with(prefix));
     let has_name_of_note = match NOTE_SUFFIXES.iter().find_map(|suffix| name.strip_suffix(suffix)) {
+        // Spreadsheets save TSV under such names.
+        Some(_) if name.ends_with(".txt") && expected == Expected::Tables => is_prose,
         Some(stem) => !name.ends_with(".txt") || format_of_name(stem).is_none(),
         None => !name.contains('.') && is_prose,
     };
@@ -109,7 +131,7 @@ fn is_rsyncs(path: &Path) -> bool {
             || random.bytes().all(|byte| byte.is_ascii_digit());
         random.len() == 6
             && random.bytes().all(|byte| byte.is_ascii_alphanumeric())
-            && format_of_name(name).is_some()
+            && (format_of_name(name).is_some() || is_name_of_table(name))
             && !(is_word_or_number && is_shared())
     }) && !path.is_dir()
 }
@@ -118,7 +140,7 @@ fn is_rsyncs(path: &Path) -> bool {
 pub(crate) struct Source {
     /// What error messages call it.
     pub name: String,
-    pub format: RdfFormat,
+    pub syntax: Syntax,
     pub base_iri: Option<String>,
     /// As stored, if known.
     pub size_bytes: Option<u64>,
@@ -130,16 +152,16 @@ pub(crate) struct Source {
 impl Source {
     /// The file at `path`, or all the files in and below the folder there.
     ///
-    /// Unless `format` is given, those files of a folder whose names give no syntax are named and passed over. A folder that
+    /// Unless a syntax is given, those files of a folder whose names give no syntax are named and passed over. A folder that
     /// `replaces_graph` is refused if some of its data would be, or is still being downloaded.
     pub fn all_at(
         path: &Path,
-        format: Option<RdfFormat>,
+        expected: Expected,
         base_iri: Option<&str>,
         replaces_graph: bool,
     ) -> Result<Vec<Self>> {
-        let Some(folder) = Folder::at(path, format) else {
-            return Ok(vec![Self::from_path(path, format, base_iri)?]);
+        let Some(folder) = Folder::at(path, expected) else {
+            return Ok(vec![Self::from_path(path, expected, base_iri)?]);
         };
         let mut sources = Vec::new();
         for entry in folder.entries() {
@@ -155,8 +177,8 @@ impl Source {
                 )));
             }
             if is_file && folder.is_data(&name) {
-                sources.push(Self::from_path(entry.path(), format, base_iri)?);
-            } else if replaces_graph && !is_note(&entry) {
+                sources.push(Self::from_path(entry.path(), expected, base_iri)?);
+            } else if replaces_graph && !is_note(&entry, expected) {
                 return Err(Error::Invalid(format!(
                     "{name} may be a part of the release, but its name gives no syntax. Rename it, move it out of \
                      the folder, or name the files to load"
@@ -172,11 +194,16 @@ impl Source {
     }
 
     /// `-` is standard input.
-    fn from_path(path: &Path, format: Option<RdfFormat>, base_iri: Option<&str>) -> Result<Self> {
+    fn from_path(path: &Path, expected: Expected, base_iri: Option<&str>) -> Result<Self> {
+        let given = match expected {
+            Expected::Given(syntax) => Some(syntax),
+            Expected::Documents => None,
+            Expected::Tables => Some(Syntax::Table),
+        };
         let base_iri = base_iri.map(str::to_owned);
         if path == Path::new("-") {
             // N-Quads includes N-Triples.
-            let format = format.unwrap_or(RdfFormat::NQuads);
+            let syntax = given.unwrap_or(Syntax::Rdf(RdfFormat::NQuads));
             // The shell may have connected it to a file.
             let stdin = || io::stdin().as_fd().try_clone_to_owned().map(File::from);
             let metadata = stdin().and_then(|file| file.metadata()).ok().filter(Metadata::is_file);
@@ -185,7 +212,7 @@ impl Source {
             let open = Box::new(move || Ok(reader_of(stdin()?, version)));
             return Ok(Self {
                 name: "standard input".into(),
-                format,
+                syntax,
                 base_iri,
                 size_bytes: None,
                 listed,
@@ -200,13 +227,27 @@ impl Source {
                  parts in one stream: `cat BACKUP/part-*.nq.zst | hexad load`"
             )));
         }
-        if format.is_none() {
+        if !matches!(expected, Expected::Given(_)) {
             refuse_by_name(&name).map_err(|error| Error::Invalid(format!("{name}: {error}")))?;
         }
-        let format = format
-            .or_else(|| format_of_name(&name))
-            .or((!metadata.is_file()).then_some(RdfFormat::NQuads))
-            .ok_or_else(|| Error::Invalid(format!("{name}: the name gives no syntax; use --format")))?;
+        let syntax = match (given, format_of_name(&name)) {
+            (Some(_), Some(_)) if expected == Expected::Tables => {
+                return Err(Error::Invalid(format!(
+                    "{name} is RDF, and needs no --mapping; load it by itself"
+                )));
+            }
+            (Some(syntax), _) => syntax,
+            (None, Some(format)) => Syntax::Rdf(format),
+            (None, None) if is_name_of_table(&name) => {
+                return Err(Error::Invalid(format!("{name}: {NEEDS_MAPPING}")));
+            }
+            (None, None) if !metadata.is_file() => Syntax::Rdf(RdfFormat::NQuads),
+            (None, None) => {
+                return Err(Error::Invalid(format!(
+                    "{name}: the name gives no syntax; use --format, or for a table --mapping"
+                )));
+            }
+        };
         let base_iri = base_iri.or_else(|| {
             let url = reqwest::Url::from_file_path(std::path::absolute(path).ok()?).ok()?;
             // Parsing it again removes `..`, so the IRIs do not depend on the folder that the command is run in.
@@ -217,7 +258,7 @@ impl Source {
         let size_bytes = metadata.is_file().then_some(metadata.len());
         let listed = metadata.is_file().then(|| (path.clone(), metadata));
         let open = Box::new(move || Ok(reader_of(File::open(&path)?, version)));
-        Ok(Self { name, format, base_iri, size_bytes, listed, open })
+        Ok(Self { name, syntax, base_iri, size_bytes, listed, open })
     }
 
     /// The document's text. `progress` counts its stored bytes.
@@ -247,6 +288,15 @@ fn reader_of(file: File, version: Option<FileVersion>) -> Reader {
     match version {
         Some(version) => Box::new(version.reader(file)),
         None => Box::new(Stream::new(file)),
+    }
+}
+
+/// As [`parse_format`], or the name of a kind of table.
+pub(crate) fn parse_syntax(name: &str) -> Result<Syntax, String> {
+    if is_name_of_table(&format!(".{name}")) {
+        Ok(Syntax::Table)
+    } else {
+        parse_format(name).map(Syntax::Rdf)
     }
 }
 

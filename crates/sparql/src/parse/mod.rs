@@ -55,6 +55,18 @@ pub fn parse_update(text: &str, base: Option<&str>) -> Result<Update> {
     parse_update_within(text, base, &mut default_reserve)
 }
 
+/// The one magic predicate that a mapping may have.
+pub const STR_SPLIT: &str = "http://jena.apache.org/ARQ/property#strSplit";
+
+/// Parses a query that maps a table, and also gives its prefixes.
+pub fn parse_mapping(text: &str, base: Option<&str>) -> Result<(Query, HashMap<String, String>)> {
+    despite_escapes(text, &mut default_reserve, |text, reserve| {
+        let mut parser = Parser { is_mapping: true, ..Parser::new(text, base, reserve)? };
+        let query = parser.whole_query()?;
+        Ok((query, parser.prefixes.into_iter().map(|(name, iri)| (name.into(), iri)).collect()))
+    })
+}
+
 fn default_reserve(bytes: usize) -> Result<()> {
     if bytes > PARSED_BYTES_MAX {
         return Err(Error::OverBudget(format!("the request expands to over {PARSED_BYTES_MAX} bytes")));
@@ -119,6 +131,7 @@ struct Parser<'a, 'r> {
     /// Whether the pattern that is being read is for another endpoint.
     is_in_service: bool,
     is_in_exists: bool,
+    is_mapping: bool,
     /// Whether the text is that of a [`Parameterised`] query.
     takes_placeholders: bool,
     graph_variables: GraphVariables,
@@ -141,6 +154,7 @@ impl<'a, 'r> Parser<'a, 'r> {
             volatile_calls: 0,
             is_in_service: false,
             is_in_exists: false,
+            is_mapping: false,
             takes_placeholders: false,
             graph_variables: GraphVariables::default(),
         })

@@ -295,6 +295,7 @@ impl<'a> Parser<'a, '_> {
         }
         if usage.is_matched()
             && !self.is_in_service
+            && !(self.is_mapping && iri.as_str() == super::STR_SPLIT)
             && let Some(store) = magic::store_of_predicate(iri.as_str())
         {
             let message = format!(

@@ -34,7 +34,7 @@ use self::manifest::{MANIFEST, Manifest, Part, is_part_name, manifest_name, tag_
 use super::{ExportOptions, Exported, compress, export};
 use crate::cluster::{Cluster, Connection};
 use crate::command::{self, OUTCOME_UNKNOWN, Resources, interruptibly};
-use crate::input::source::{Reader, Source};
+use crate::input::source::{Reader, Source, Syntax};
 use crate::load::{Failure, Inputs, Report, Restoring, load};
 use crate::settings::{Origin, Settings};
 
@@ -351,5 +351,12 @@ fn source(cluster: &Cluster, place: Arc<Place>, part: Part) -> Source {
         }
         Ok(Box::new(std::io::Cursor::new(bytes)) as Reader)
     };
-    Source { name, format: RdfFormat::NQuads, base_iri: None, size_bytes, listed: None, open: Box::new(open) }
+    Source {
+        name,
+        syntax: Syntax::Rdf(RdfFormat::NQuads),
+        base_iri: None,
+        size_bytes,
+        listed: None,
+        open: Box::new(open),
+    }
 }

@@ -13,7 +13,7 @@ use oxrdfio::RdfFormat;
 
 use super::Restore;
 use crate::export::{Dictionaries, write_page};
-use crate::input::source::{Reader, Source};
+use crate::input::source::{Reader, Source, Syntax};
 use crate::load::{Failure, Inputs, Report, Restoring, load};
 use crate::parallel;
 use crate::progress::{Amount, Steps};
@@ -44,7 +44,14 @@ pub fn restore(restore: &Restore<'_>) -> Result<Report, Failure> {
     let source = |index: usize| {
         let (shards, name) = (shards.clone(), format!("shard {} of the backup", shards.0[index].shard()));
         let open = Box::new(move || Ok(shards.clone().read(index)));
-        Source { name, format: RdfFormat::NQuads, base_iri: None, size_bytes: None, listed: None, open }
+        Source {
+            name,
+            syntax: Syntax::Rdf(RdfFormat::NQuads),
+            base_iri: None,
+            size_bytes: None,
+            listed: None,
+            open,
+        }
     };
     let sources = (0..shards.0.len()).map(source).collect();
     let inputs = Inputs {
