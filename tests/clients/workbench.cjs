@@ -102,8 +102,14 @@ async function main(url, screenshots) {
     assert.equal(file.split("\r\n").filter(Boolean).length, 8);
     await shown("td", "_:");
   }
+  for (const [name, extension, start] of [["Parquet", "parquet", "50415231"], ["Arrow", "arrows", "ffffffff"]]) {
+    const [file] = await Promise.all([page.waitForEvent("download"), page.click(`.tabPanel.active .frames :text("${name}")`)]);
+    assert.ok(file.suggestedFilename().endsWith(`.${extension}`));
+    assert.equal(readFileSync(await file.path()).toString("hex", 0, 4), start);
+  }
   await run("CONSTRUCT WHERE { <urn:sample> ?p ?o }");
   await shown("td", "urn:aliquot");
+  assert.equal(await page.locator(".tabPanel.active .frames").count(), 0);
   await write("ASK {}");
   assert.match(await download(), /<urn:sample> <urn:aliquot> _:/);
   await answerOnce((route) => route.abort());

@@ -20,6 +20,7 @@ use tokio::time::Instant;
 use crate::access::{Check, Client};
 use crate::coding::{Coding, Compressor};
 use crate::connections::Connection;
+use crate::frames::Frame;
 use crate::idempotency::Written;
 use crate::parameters::{Parameters, header_list};
 use crate::plans::Parsed;
@@ -85,6 +86,9 @@ impl Question {
         } else {
             negotiation::by_header(&shape, &header_list(&head.headers, header::ACCEPT))?
         };
+        // A data frame begins with its types, which only the last row settles.
+        let is_frame = matches!(format, Format::Frame(_));
+        let streams = streams && !is_frame;
         let union = parameters.take_flag("union-default-graph")?;
         let at = parameters.take("at")?.map(|name| name.parse()).transpose()?;
         let wants_timing = parameters.take_flag("timing")?.unwrap_or(false) || explain == Explain::Analyze;
@@ -110,7 +114,8 @@ impl Question {
         job.account.charge(Wait::Snapshot, request.held_up);
         // The waits of each node would tell of the other graphs.
         let shows_timing = wants_timing && request.scope.graphs.is_all();
-        let coding = Coding::accepted(&head.headers);
+        // Parquet is compressed already, and Arrow is for those who would not wait for that.
+        let coding = Coding::accepted(&head.headers).filter(|_| !is_frame);
         Ok(Self {
             job,
             request,
@@ -182,7 +187,14 @@ impl Question {
                     compressor: None,
                 },
             };
-            let sink = Sink::new(self.format, &self.shape, destination, &server.node.env().memory);
+            let memory = &server.node.env().memory;
+            let sink = match (self.format, &*self.shape) {
+                (Format::Frame(format), Shape::Solutions(variables)) => {
+                    let frame = Frame::new(format, variables, server.spools.open(&self.connection), memory);
+                    Sink::of_frame(frame, destination, memory)
+                }
+                _ => Sink::new(self.format, &self.shape, destination, memory),
+            };
             Ok(Digesting { sink, digest: self.wants_digest.then(GraphDigest::default) })
         };
         let analyzes = self.request.explain == Explain::Analyze;

@@ -25,6 +25,7 @@ mod description;
 mod documents;
 mod fingerprint;
 mod form_timeout;
+mod frames;
 mod graph_store;
 mod guard;
 mod history;

@@ -6,7 +6,7 @@ use crate::Problem;
 use crate::results::{Format, Shape};
 
 /// What `format` takes besides media types. `json` and `xml` each cover a format for rows and one for triples.
-const SHORT_NAMES: [(&[&str], &str); 10] = [
+const SHORT_NAMES: [(&[&str], &str); 12] = [
     (&["csv"], "text/csv"),
     (&["tsv"], "text/tab-separated-values"),
     (&["json", "srj"], "application/json"),
@@ -17,6 +17,8 @@ const SHORT_NAMES: [(&[&str], &str); 10] = [
     (&["trig"], "application/trig"),
     (&["json-ld", "jsonld"], "application/ld+json"),
     (&["rdf+xml", "rdfxml", "rdf"], "application/rdf+xml"),
+    (&["arrow"], "application/vnd.apache.arrow.stream"),
+    (&["parquet"], "application/vnd.apache.parquet"),
 ];
 
 /// The format that all of `values`, which come from the parameters, ask for. `None` if there are none.

@@ -8,6 +8,7 @@ use tokio::sync::mpsc;
 use crate::Problem;
 use crate::coding::{Coding, Compressor};
 use crate::connections::{Connection, Hold};
+use crate::frames::Frame;
 use crate::results::{Format, ResultWriter, Shape};
 use crate::spool::Spool;
 
@@ -19,14 +20,23 @@ const CHUNK_CAPACITY_BYTES: usize = 128 << 10;
 const COMPRESSED_BYTES_MIN: usize = 1024;
 
 pub struct Sink {
-    writer: ResultWriter,
+    writer: Writer,
     output: Output,
     /// For the escaped terms of the batch that is being written.
     escaped: Reservation,
     memory: Memory,
 }
 
-struct Output {
+#[expect(
+    clippy::large_enum_variant,
+    reason = "nearly every answer is text, which a box would cost an allocation"
+)]
+enum Writer {
+    Text(ResultWriter),
+    Frame(Box<Frame>),
+}
+
+pub struct Output {
     chunk: Vec<u8>,
     destination: Destination,
     /// A few chunks, whatever the answer is. The engine bounds the queries that run, so these are counted without
@@ -58,24 +68,35 @@ pub enum Streamed {
 
 impl Sink {
     pub fn new(format: Format, shape: &Shape, destination: Destination, memory: &Memory) -> Self {
-        let writer = ResultWriter::new(format, shape);
-        let mut chunk = Vec::with_capacity(4096);
-        writer.begin(&mut chunk);
-        let output = Output { chunk, destination, buffers: memory.empty(Pool::Client) };
+        let (writer, mut output) = (ResultWriter::new(format, shape), Output::new(destination, memory));
+        writer.begin(&mut output.chunk);
+        Self::with(Writer::Text(writer), output, memory)
+    }
+
+    pub fn of_frame(frame: Frame, destination: Destination, memory: &Memory) -> Self {
+        Self::with(Writer::Frame(Box::new(frame)), Output::new(destination, memory), memory)
+    }
+
+    fn with(writer: Writer, output: Output, memory: &Memory) -> Self {
         Self { writer, output, escaped: memory.empty(Pool::Client), memory: memory.clone() }
     }
 
-    pub async fn finish(self) -> Result<Destination> {
-        let Output { mut chunk, mut destination, buffers: _buffers } = self.output;
-        self.writer.end(&mut chunk)?;
-        destination.push(chunk, true).await?;
-        Ok(destination)
+    pub async fn finish(mut self) -> Result<Destination> {
+        match self.writer {
+            Writer::Text(writer) => writer.end(&mut self.output.chunk)?,
+            Writer::Frame(frame) => Box::pin(frame.write_to(&mut self.output, &self.memory)).await?,
+        }
+        self.output.finish().await
     }
 }
 
 impl AnswerSink for Sink {
     async fn rows(&mut self, batch: AnswerRows) -> Result<()> {
         let Self { writer, output, escaped, memory } = self;
+        let writer = match writer {
+            Writer::Text(writer) => writer,
+            Writer::Frame(frame) => return Box::pin(frame.add(&batch)).await,
+        };
         // It only saves time, so it leaves half of the pool to requests.
         let reserve = |bytes: usize| {
             memory.used(Pool::Client) + bytes <= memory.limit(Pool::Client) / 2 && escaped.try_grow(bytes)
@@ -102,6 +123,28 @@ impl AnswerSink for Sink {
 }
 
 impl Output {
+    pub fn new(destination: Destination, memory: &Memory) -> Self {
+        Self { chunk: Vec::with_capacity(4096), destination, buffers: memory.empty(Pool::Client) }
+    }
+
+    /// Takes bytes of any length.
+    #[inline]
+    pub async fn put(&mut self, mut bytes: &[u8]) -> Result<()> {
+        while let Some((first, rest)) = bytes.split_at_checked(CHUNK_BYTES - self.chunk.len()) {
+            self.chunk.extend_from_slice(first);
+            self.pass_on_if_full().await?;
+            bytes = rest;
+        }
+        self.chunk.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    pub async fn finish(self) -> Result<Destination> {
+        let Self { chunk, mut destination, buffers: _buffers } = self;
+        destination.push(chunk, true).await?;
+        Ok(destination)
+    }
+
     async fn pass_on_if_full(&mut self) -> Result<()> {
         let held_bytes = self.chunk.capacity() + self.destination.size_bytes();
         if held_bytes > self.buffers.bytes() {

@@ -20,6 +20,11 @@ const OVERTAKEN =
   "You have run other updates since, which may have undone it. Run it again to apply it anew.";
 /** YASGUI's own test fails at the first thing that its grammar does not know. */
 const UPDATE = /^(?:\s|#.*$|(?:BASE|PREFIX(?:\s|#.*$)*[^\s#:]*:)(?:\s|#.*$)*<[^>]*>)*(?:INSERT|DELETE|WITH|LOAD|CLEAR|CREATE|DROP|COPY|MOVE|ADD)/imy;
+/** The data frames that a table can be downloaded as. */
+const FRAMES = {
+  Parquet: { type: "application/vnd.apache.parquet", extension: "parquet" },
+  Arrow: { type: "application/vnd.apache.arrow.stream", extension: "arrows" },
+};
 /** By YASGUI's tab: its latest `request`, and its `updates`. */
 const states = new WeakMap();
 /** By a tab's Yasr: the answer that it shows, if that is long. */
@@ -35,6 +40,15 @@ Yasr.prototype.download = function () {
   return this.drawnPlugin === "table" || longAnswers.has(this) ? downloadAnswer() : downloadAsShown.call(this);
 };
 Yasr.plugins.table.prototype.download = () => ({ title: "Run this query again and download all its rows" });
+const updateExportHeaders = Yasr.prototype.updateExportHeaders;
+Yasr.prototype.updateExportHeaders = function () {
+  updateExportHeaders.call(this);
+  this.headerEl.querySelector(".frames")?.remove();
+  if (this.results?.getType() !== "json" || !this.results.getAsJson()?.head?.vars) return;
+  const button = (name) =>
+    element("button", { title: `Run this query again and download it as ${name}, with its types`, onclick: () => downloadAnswer(name) }, name);
+  this.downloadBtn.before(element("span", { className: "frames" }, ...Object.keys(FRAMES).map(button)));
+};
 Yasr.registerPlugin("plan", PlanView);
 Yasqe.prototype.query = () => run("");
 Yasqe.prototype.getAsCurlString = () => curlCommand(yasgui.getTab());
@@ -197,14 +211,14 @@ function warnings({ rows, keptRows }) {
 }
 
 /** Saves the node's own answer to the query on show. That may read a later commit, so the file's name gives it. */
-async function downloadAnswer() {
+async function downloadAnswer(format) {
   const tab = yasgui.getTab();
   const { request } = stateOf(tab);
   if (request.isDownloading) return;
   request.isDownloading = true;
   try {
-    const response = await sparql(request.text, { accept: "text/csv, text/turtle", parameters: request.settled });
-    const extension = response.headers.get("Content-Type").includes("csv") ? "csv" : "ttl";
+    const response = await sparql(request.text, { accept: FRAMES[format]?.type ?? "text/csv, text/turtle", parameters: request.settled });
+    const extension = FRAMES[format]?.extension ?? (response.headers.get("Content-Type").includes("csv") ? "csv" : "ttl");
     const download = `${tab.getName()}-commit-${response.headers.get("Hexad-Commit")}.${extension}`;
     const href = URL.createObjectURL(await response.blob());
     Object.assign(document.createElement("a"), { href, download }).click();

@@ -23,6 +23,25 @@ fn a_row_that_repeats_a_long_literal_is_escaped_piece_by_piece() {
     assert!(answer["results"]["bindings"][0]["o"]["value"] == text);
 }
 
+#[test]
+fn a_data_frame_of_any_length_keeps_to_the_budget_and_too_long_a_row_is_refused() {
+    let cluster = small_node();
+    load(&cluster, &pieces(1500, |n| format!("<urn:s{n}> <urn:p> '{n}{}' .\n", "x".repeat(100))));
+    let long = pieces(60, |n| format!("(?o AS ?c{n})"));
+    let long = format!("SELECT {long} {{ VALUES ?o {{ '{}' }} }}", "x".repeat(200_000));
+    for (format, end) in [("arrow", b"\0\0\0\0"), ("parquet", b"PAR1")] {
+        let ask = |query| cluster.query_request(1, query).parameter("format", format).unhurried().send();
+        let frame = ask(
+            "SELECT ?a (CONCAT(?b, STR(?c)) AS ?text) { ?a ?p ?b . { SELECT ?c { ?c ?q ?d } LIMIT 200 } }",
+        );
+        let frame = frame.ok().body;
+        assert!(frame.len() > 1 << 20 && frame.ends_with(end), "{format}");
+        assert_eq!(ask(&long).status, 422);
+        assert_eq!(ask("ASK {}").status, 406);
+    }
+    assert_within_budget(&cluster, 1);
+}
+
 /// Streams that nobody reads each hold two pieces of their answers.
 #[test]
 fn numbers_are_reserved_before_they_are_spelled_out() {

@@ -14,6 +14,7 @@ use super::{Endpoint, checked, rows};
 Examples:
   hexad query 'SELECT * { ?s ?p ?o } LIMIT 10'
   hexad query --format csv --stream all.rq > all.csv
+  hexad query --format parquet all.rq > all.parquet
   hexad query --explain analyze < slow.rq")]
 pub struct Args {
     #[command(flatten)]
@@ -53,6 +54,8 @@ enum Format {
     Tsv,
     Turtle,
     Ntriples,
+    Arrow,
+    Parquet,
 }
 
 impl Format {
@@ -65,6 +68,8 @@ impl Format {
             Self::Tsv => "text/tab-separated-values, text/turtle",
             Self::Turtle => "text/turtle",
             Self::Ntriples => "application/n-triples",
+            Self::Arrow => "application/vnd.apache.arrow.stream",
+            Self::Parquet => "application/vnd.apache.parquet",
         }
     }
 }
@@ -78,6 +83,11 @@ pub async fn run(args: Args) -> Result<()> {
 async fn print_answer(args: &Args, text: String) -> Result<()> {
     let format =
         args.format.unwrap_or(if std::io::stdout().is_terminal() { Format::Table } else { Format::Tsv });
+    let is_binary = matches!(format, Format::Arrow | Format::Parquet) && args.explain.is_none();
+    anyhow::ensure!(
+        !(is_binary && std::io::stdout().is_terminal()),
+        "this format is not for a terminal; send it to a file, with `> FILE`"
+    );
     let request = (args
         .endpoint
         .post_sparql("application/sparql-query", &text, args.text.timeout)?

@@ -1,5 +1,7 @@
 //! The formats on offer, and [content negotiation](https://www.rfc-editor.org/rfc/rfc9110#name-accept).
 
+use hexad_tables::FrameFormat;
+
 use super::Shape;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -14,13 +16,22 @@ pub enum Format {
     TriG,
     RdfXml,
     JsonLd,
+    Frame(FrameFormat),
 }
 
 impl Format {
     /// The formats that can hold an answer of this shape, the preferred one first.
     pub fn offers(shape: &Shape) -> &'static [Self] {
         match shape {
-            Shape::Solutions(_) | Shape::Boolean => &[Self::Json, Self::Xml, Self::Tsv, Self::Csv],
+            Shape::Solutions(_) => &[
+                Self::Json,
+                Self::Xml,
+                Self::Tsv,
+                Self::Csv,
+                Self::Frame(FrameFormat::Arrow),
+                Self::Frame(FrameFormat::Parquet),
+            ],
+            Shape::Boolean => &[Self::Json, Self::Xml, Self::Tsv, Self::Csv],
             Shape::Triples => {
                 &[Self::Turtle, Self::NTriples, Self::RdfXml, Self::NQuads, Self::TriG, Self::JsonLd]
             }
@@ -40,6 +51,8 @@ impl Format {
             Self::TriG => &["application/trig"],
             Self::RdfXml => &["application/rdf+xml", "application/xml", "text/xml"],
             Self::JsonLd => &["application/ld+json", "application/json"],
+            Self::Frame(FrameFormat::Arrow) => &["application/vnd.apache.arrow.stream"],
+            Self::Frame(FrameFormat::Parquet) => &["application/vnd.apache.parquet", "application/x-parquet"],
         }
     }
 

@@ -71,7 +71,7 @@ struct EscapedTerms {
 }
 
 impl ResultWriter {
-    /// `format` is one of [`Format::offers`] for `shape`.
+    /// `format` is one of [`Format::offers`] for `shape`, and no [`Format::Frame`].
     pub fn new(format: Format, shape: &Shape) -> Self {
         let syntax = match (shape, format) {
             (Shape::Boolean, _) => Syntax::Boolean(format),
