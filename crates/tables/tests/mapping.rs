@@ -91,6 +91,9 @@ fn every_way_of_saving_a_table_gives_the_same_text() {
         );
         assert_eq!(loaded.barren.count, 1);
     }
+    assert_eq!(triples("id, free text\n1, a \n", PLAIN), ["<1> <note> \"a \""]);
+    assert_eq!(triples("id,free text\n1, a \n", PLAIN), ["<1> <note> \" a \""]);
+    refusal("id, free text\n1, \"a\"\n", PLAIN, "line 2, column 2 ( free text): remove the space");
     let (mapping, bare) = (mapping(PLAIN).unwrap(), &b"id\tfree text\n1\t\"a\" b\n"[..]);
     refusal(bare, PLAIN, "line 2: a cell begins with a quote");
     let table = Table::delimited("t.tsv", bare, Quotes::AreText, &mapping).unwrap();

@@ -183,6 +183,8 @@ pub(super) fn map(
 ) -> Result<()> {
     let (mut records, mut record, header) = (dialect.records(text), ByteRecord::new(), mapper.header);
     let (mut is_at_header, mut counted_bytes, mut lines) = (lines_before == 0, 0, lines_before);
+    // Somebody who types a table may follow each delimiter with a space.
+    let is_spaced = header.headings.len() > 1 && header.headings[1..].iter().all(|it| it.starts_with(' '));
     while records.read_byte_record(&mut record).map_err(|error| Error::Internal(error.to_string()))? {
         if is_blank(&record) || std::mem::take(&mut is_at_header) {
             continue;
@@ -201,6 +203,14 @@ pub(super) fn map(
         for &(slot, column) in &header.columns.slots {
             let cell = str::from_utf8(&record[column])
                 .map_err(|_| mapper.problem(line(), Some(column), NOT_UTF_8))?;
+            let cell = if is_spaced { cell.trim_start_matches(' ') } else { cell };
+            if is_spaced && dialect.quotes == Quotes::Enclose && record[column].starts_with(b" \"") {
+                return Err(mapper.problem(
+                    line(),
+                    Some(column),
+                    "remove the space before this cell's quote",
+                ));
+            }
             mapper.run.slot(slot).set_text(cell);
         }
         let mapped = mapper.run.map(mapper.sink);
