@@ -8,7 +8,8 @@ use std::io::Read;
 use axum::http::{HeaderMap, StatusCode, header};
 use bytes::Bytes;
 use hexad_formats::{BlankNodes, Document, RemoteContext, Sink, UnmappedKeys};
-use hexad_model::{Error, TermParts};
+use hexad_model::{Error, GraphRights, TermParts};
+use hexad_node::graph_name;
 use oxrdf::NamedNode;
 use oxrdfio::RdfFormat;
 use spargebra::term::{GraphName, Quad};
@@ -22,6 +23,9 @@ use crate::{Problem, Server, outbound};
 const MAY_BE_ERROR_PAGE: &str = "nothing in this XML is in RDF's namespace, so it may be an error page, and replaces no \
                                  graph; if it is data, put it in an rdf:RDF";
 const MAY_BE_LOST_INPUT: &str = "the compressed document is empty; to empty a graph, send DELETE";
+const HAS_OWN_GRAPHS: &str = "the document names graphs of its own; POST it to /store without a graph, and not as a form with other syntaxes";
+const HAS_BLANK_GRAPH: &str =
+    "a graph of the document has a blank node for its name; give it an IRI, or use `hexad load`";
 
 /// What a parsed quad takes besides the text of its terms, and how many copies of that text are made.
 const QUAD_BYTES: usize = 2 * size_of::<Quad>();
@@ -141,6 +145,33 @@ pub fn refuse_if_cut_off(name: &str, stored: &[u8]) -> Result<(), Error> {
     }
 }
 
+/// Where the statements of a document go.
+#[derive(Clone)]
+pub enum Target {
+    /// A document that names a graph is refused.
+    Graph(GraphName),
+    /// To the graphs that they name, or the default one, if a client with these rights may write those.
+    Dataset(GraphRights),
+}
+
+impl Target {
+    /// The graph for a statement that is in the `named` one.
+    pub fn graph(&self, named: Option<TermParts<'_>>) -> Result<GraphName, Error> {
+        let (rights, graph) = match (self, named) {
+            (Self::Graph(graph), None) => return Ok(graph.clone()),
+            (Self::Graph(_), Some(_)) => return Err(Error::Invalid(HAS_OWN_GRAPHS.into())),
+            (Self::Dataset(rights), None) => (rights, GraphName::DefaultGraph),
+            (Self::Dataset(rights), Some(TermParts::Iri(iri))) => {
+                let iri = NamedNode::new_unchecked(iri);
+                hexad_sparql::check_graph_name(&iri)?;
+                (rights, iri.into())
+            }
+            (Self::Dataset(_), Some(_)) => return Err(Error::Invalid(HAS_BLANK_GRAPH.into())),
+        };
+        rights.require_write(graph_name(&graph)).map(|()| graph)
+    }
+}
+
 /// The triples of some documents.
 pub struct Parsed {
     pub quads: Vec<Quad>,
@@ -155,7 +186,7 @@ pub struct Parsed {
     pub unmapped_keys: UnmappedKeys,
 }
 
-/// The triples of `documents`, put in `graph`.
+/// The triples of `documents`, put in the `target`.
 ///
 /// Even a short document can take long, so this runs on another thread. It stops at the deadline, or when the
 /// client hangs up.
@@ -166,7 +197,7 @@ pub async fn parse(
     server: &Server,
     documents: Vec<Stored>,
     base: NamedNode,
-    graph: GraphName,
+    target: Target,
     replaces_graph: bool,
     room: Room,
 ) -> Result<Parsed, Problem> {
@@ -180,7 +211,7 @@ pub async fn parse(
         base,
         random: env.random.u128(),
         quads: Vec::new(),
-        graph,
+        target,
         replaces_graph,
         doubt: Cell::new(None),
         has_empty: false,
@@ -232,7 +263,7 @@ struct Collector {
     /// Keeps the blank nodes of these documents apart from all others.
     random: u128,
     quads: Vec<Quad>,
-    graph: GraphName,
+    target: Target,
     replaces_graph: bool,
     doubt: Cell<Option<&'static str>>,
     has_empty: bool,
@@ -267,7 +298,7 @@ impl Collector {
             self.has_empty |= self.quads.len() == quad_count;
             // Nothing here stands for `--allow-empty`, and a `PUT` of the wrong JSON would empty the graph.
             let has_keys = || matches!(format, RdfFormat::JsonLd { .. }) && text.contains(&b'"');
-            if self.quads.len() == quad_count && has_keys() {
+            if self.quads.len() == quad_count && matches!(self.target, Target::Graph(_)) && has_keys() {
                 return Err(Error::Invalid(
                     "this JSON gives no triple; to empty a graph, send DELETE".into(),
                 ));
@@ -312,10 +343,8 @@ impl Collector {
 
 impl Sink for Collector {
     fn quad(&mut self, triple: [TermParts<'_>; 3], graph: Option<TermParts<'_>>) -> Result<(), Error> {
-        if graph.is_some() {
-            return Err(has_own_graphs());
-        }
-        let graph_bytes = if let GraphName::NamedNode(iri) = &self.graph { iri.as_str().len() } else { 0 };
+        let graph_name = self.target.graph(graph)?;
+        let graph_bytes = if let GraphName::NamedNode(iri) = &graph_name { iri.as_str().len() } else { 0 };
         let text_bytes: usize = triple.map(TermParts::text_bytes).iter().sum();
         self.held_bytes += QUAD_BYTES + graph_bytes + TERM_COPIES * text_bytes;
         self.room.cover(self.held_bytes.saturating_add(self.reader_bytes))?;
@@ -323,7 +352,7 @@ impl Sink for Collector {
         let oxrdf::Triple { subject, predicate, object } =
             oxrdf::Triple::from_terms(subject, predicate, object)
                 .map_err(|error| Error::Internal(error.to_string()))?;
-        self.quads.push(Quad { subject, predicate, object, graph_name: self.graph.clone() });
+        self.quads.push(Quad { subject, predicate, object, graph_name });
         Ok(())
     }
 
@@ -367,10 +396,6 @@ impl<R: Read> Read for UntilAbandoned<R> {
         let length = buffer.len().min(COMPRESSED_STEP_BYTES);
         self.rest.read(&mut buffer[..length])
     }
-}
-
-pub fn has_own_graphs() -> Error {
-    Error::Invalid("the document names graphs of its own; use `hexad load` for it".into())
 }
 
 pub fn unreadable(error: std::io::Error) -> Error {

@@ -4,6 +4,8 @@
 //! promises. Empty graphs are not recorded: a named graph exists while it holds a triple. Whether it
 //! [existed](Existence) chooses a write's status, and is checked with the commit, as [conditions] are.
 //!
+//! A `POST` that names no graph, in a syntax that can, adds a *dataset*: each statement goes to the graph that it names.
+//!
 //! A `PUT` or a `DELETE` destroys a whole graph, so a write that holds anything we do not understand is refused.
 
 use std::sync::Arc;
@@ -27,7 +29,7 @@ use spargebra::term::{GraphName, Quad};
 use crate::access::Client;
 use crate::answer::{self, Question};
 use crate::body::Received;
-use crate::documents::{Parsed, Stored};
+use crate::documents::{Parsed, Stored, Target};
 use crate::idempotency::{ClientKey, RequestKey, Written, contend_once};
 use crate::long_documents::{self, LongDocument};
 use crate::minted;
@@ -44,7 +46,9 @@ struct Operation<'a> {
     server: &'a Arc<Server>,
     head: &'a Parts,
     job: Arc<Job>,
+    /// For a dataset it is the default graph, which always exists.
     graph: GraphName,
+    is_dataset: bool,
 }
 
 /// Those of a `PUT` or `POST`.
@@ -74,7 +78,7 @@ async fn read(server: &Arc<Server>, client: &Client, head: &Parts) -> Result<Res
         client.arrived,
         deadline,
     );
-    Operation { server, head, job, graph }.get(parameters).await
+    Operation { server, head, job, graph, is_dataset: false }.get(parameters).await
 }
 
 async fn write(server: &Arc<Server>, client: &Client, head: Parts, body: Body) -> Result<Response, Problem> {
@@ -130,25 +134,34 @@ async fn run_write(
             let detail = "DELETE removes a whole graph and takes no body; to remove triples, use DELETE DATA at /sparql";
             return Err(Problem::bad_request(detail));
         };
-        Ok((named, documents))
+        let is_dataset = named.is_none()
+            && head.method == Method::POST
+            && documents.iter().all(|document| document.format.supports_datasets());
+        if is_dataset {
+            conditions::refuse_conditional(&head.headers, "a POST of a whole dataset")?;
+        }
+        Ok((named, documents, is_dataset))
     };
-    let (named, documents) = match understood.await {
+    let (named, documents, is_dataset) = match understood.await {
         Ok(understood) => understood,
         Err(problem) => return Err(Box::pin(key.refuse_parameters(server, problem)).await),
     };
     let key = request_key(server, key, head, named.as_ref(), &documents, long.clone()).await?;
     let key = key.as_ref();
 
-    let is_minted = named.is_none();
+    let is_minted = named.is_none() && !is_dataset;
     let graph = match named {
         Some(graph) => graph,
+        None if is_dataset => GraphName::DefaultGraph,
         None if head.method == Method::POST => minted::name(server, key).into(),
         None => return Err(no_graph_named()),
     };
-    let mut operation = Operation { server, head, job: job.clone(), graph };
+    let mut operation = Operation { server, head, job: job.clone(), graph, is_dataset };
     let may_rename = is_minted && key.is_some();
     let write = async {
-        operation.rights().require_write(graph_name(&operation.graph))?;
+        if !is_dataset {
+            operation.rights().require_write(graph_name(&operation.graph))?;
+        }
         if may_rename && (!operation.is_readable() || operation.has_triples().await?) {
             operation.graph = minted::name(server, None).into();
             operation.rights().require_write(graph_name(&operation.graph))?;
@@ -251,6 +264,14 @@ impl Operation<'_> {
         &Client::of(self.head).graphs
     }
 
+    fn target(&self) -> Target {
+        if self.is_dataset {
+            Target::Dataset(self.rights().clone())
+        } else {
+            Target::Graph(self.graph.clone())
+        }
+    }
+
     /// The default graph always exists. A client that writes a graph blindly is not told whether that does.
     fn may_be_absent(&self) -> bool {
         self.graph != GraphName::DefaultGraph && self.is_readable()
@@ -327,7 +348,7 @@ impl Operation<'_> {
         is_minted: bool,
     ) -> Result<Written, Problem> {
         let precondition = conditions::precondition(&self.head.headers, &self.graph)?;
-        let (base, graph) = (self.base(is_minted)?, self.graph.clone());
+        let base = self.base(is_minted)?;
         // Only XML can be RDF by chance, and only a compressed document can be empty unseen. So only those are worth a
         // further look at the graph.
         let is_doubtful = documents.iter().any(|document| {
@@ -336,7 +357,7 @@ impl Operation<'_> {
         let is_put = self.head.method == Method::PUT;
         let replaces_graph = is_put && is_doubtful && (!self.is_readable() || self.has_triples().await?);
         let Parsed { quads: data, room, doubt, has_empty, unmapped_keys, .. } =
-            documents::parse(self.server, documents, base, graph, replaces_graph, room).await?;
+            documents::parse(self.server, documents, base, self.target(), replaces_graph, room).await?;
         let has_empty = has_empty || data.is_empty();
         if is_put && has_empty {
             self.rights()
@@ -357,7 +378,7 @@ impl Operation<'_> {
         let precondition = conditions::precondition(&self.head.headers, &self.graph)?;
         let (base, room) =
             (self.base(is_minted)?, self.server.rooms.empty(&self.job.client, self.job.deadline));
-        let staged = long_documents::stage(self.server, document, &base, &self.graph, room).await?;
+        let staged = long_documents::stage(self.server, document, &base, self.target(), room).await?;
         self.insert(Triples::Staged(&staged), precondition, None, key, is_minted).await
     }
 

@@ -12,7 +12,7 @@ use std::sync::mpsc::{Receiver, SyncSender, TrySendError, sync_channel};
 use axum::http::{HeaderMap, header};
 use futures::future::join_all;
 use hexad_formats::{BlankNodes, Block, Document, Sink};
-use hexad_model::{Error, Id, Quad, Result, TermParts};
+use hexad_model::{Error, Id, Quad, Result, Term, TermParts};
 use hexad_node::{Part, Spool, StagedWrite};
 use hexad_runtime::Pool;
 use oxrdf::NamedNode;
@@ -22,7 +22,7 @@ use spargebra::term::GraphName;
 use tokio::sync::mpsc;
 
 use crate::Server;
-use crate::documents::{UntilAbandoned, WINDOW_BYTES_MAX, has_own_graphs, out_of_time, unreadable};
+use crate::documents::{Target, UntilAbandoned, WINDOW_BYTES_MAX, out_of_time, unreadable};
 use crate::parameters::header_text;
 use crate::room::Room;
 use crate::spool::Contents;
@@ -55,12 +55,12 @@ pub fn format_of(headers: &HeaderMap) -> Option<RdfFormat> {
         .filter(|it| !matches!(it, RdfFormat::RdfXml | RdfFormat::JsonLd { .. }))
 }
 
-/// Gets the document's triples ready to be committed to `graph`.
+/// Gets the document's triples ready to be committed to the `target`.
 pub async fn stage(
     server: &Arc<Server>,
     LongDocument { format, text, held_bytes }: LongDocument,
     base: &NamedNode,
-    graph: &GraphName,
+    target: Target,
     mut room: Room,
 ) -> Result<StagedWrite> {
     let (env, held_bytes) = (server.node.env(), held_bytes + WINDOW_BYTES_MAX);
@@ -79,7 +79,8 @@ pub async fn stage(
         Vec::from_iter(std::iter::repeat_n((sender, room), parsers).map(|(sender, room)| Parter {
             part: Part::default(),
             part_bytes,
-            graph: graph.clone(),
+            target: target.clone(),
+            named_graph: None,
             graph_id: Id::DEFAULT_GRAPH,
             sender,
             room,
@@ -181,8 +182,9 @@ impl Parsing {
 struct Parter {
     part: Part,
     part_bytes: usize,
-    graph: GraphName,
-    /// In the part.
+    target: Target,
+    /// The graph that the part's last statement names, and the id in the part of the one that it goes to.
+    named_graph: Option<Term>,
     graph_id: Id,
     sender: mpsc::Sender<Part>,
     room: Arc<Mutex<Room>>,
@@ -199,13 +201,14 @@ impl Parter {
 
 impl Sink for Parter {
     fn quad(&mut self, triple: [TermParts<'_>; 3], graph: Option<TermParts<'_>>) -> Result<()> {
-        if graph.is_some() {
-            return Err(has_own_graphs());
+        if self.part.inserts.is_empty() || graph != self.named_graph.as_ref().map(|it| it.as_ref().parts()) {
+            self.graph_id = match self.target.graph(graph)? {
+                GraphName::NamedNode(iri) => self.part.terms.id_of_parts(TermParts::Iri(iri.as_str())),
+                GraphName::DefaultGraph => Id::DEFAULT_GRAPH,
+            };
+            self.named_graph = graph.map(Term::new);
         }
-        if let (true, GraphName::NamedNode(iri)) = (self.part.inserts.is_empty(), &self.graph) {
-            self.graph_id = self.part.terms.id_of_parts(TermParts::Iri(iri.as_str()));
-        }
-        let text_bytes: usize = triple.map(TermParts::text_bytes).iter().sum();
+        let text_bytes: usize = triple.into_iter().chain(graph).map(TermParts::text_bytes).sum();
         self.text_bytes_left =
             self.text_bytes_left.checked_sub(text_bytes as u64).ok_or_else(expands_too_much)?;
         let [subject, predicate, object] = triple.map(|term| self.part.terms.id_of_parts(term));

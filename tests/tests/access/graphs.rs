@@ -194,6 +194,43 @@ fn a_write_outside_its_graphs_is_forbidden_and_changes_nothing() {
 }
 
 #[test]
+fn a_dataset_is_posted_in_one_commit_if_the_token_may_write_each_of_its_graphs() {
+    let site = Site::start(|builder| builder.memory("128MiB"));
+    let (token, before) = (site.token("curator", CURATOR), site.sizes(&site.admin));
+    let post = |token: &str, syntax, text: &str| site.store(token, "POST", "").body(syntax, text).unhurried();
+    let long = String::from_iter(
+        (0..200_000).map(|n| format!("<urn:s{n}> <urn:p> <urn:o> <urn:lab:{}> .\n", 4 + n % 2)),
+    );
+    for own in ["<urn:s> <urn:p> <urn:o> <urn:lab:2> .\n", &long] {
+        for (graph, status) in
+            [("<urn:public>", 403), ("", 403), ("_:g", 400), ("<urn:x-arq:DefaultGraph>", 400)]
+        {
+            let reply =
+                post(&token, "application/n-quads", &format!("{own}<urn:s> <urn:p> <urn:o> {graph} ."))
+                    .send();
+            assert_eq!(reply.status, status, "{graph}: {}", reply.text());
+        }
+    }
+    let trig = format!("<urn:lab:2> {{ {TRIPLE} _:x <urn:p> 1 }} <urn:lab:3> {{ _:x <urn:p> 2 }}");
+    assert_eq!(post(&token, "application/trig", &trig).header("If-None-Match", "*").send().status, 400);
+    assert_eq!(site.sizes(&site.admin), before);
+
+    let keyed = || post(&token, "application/trig", &trig).header("Idempotency-Key", "nanopub").send();
+    let (first, again) = (keyed(), keyed());
+    assert_eq!((first.status, first.header("Location"), first.commit()), (204, None, again.commit()));
+    assert_eq!(
+        post(&token, "application/n-quads", &long).send().ok().header("Hexad-Inserts"),
+        Some("200000")
+    );
+    let json = r#"[{"@id": "urn:lab:6", "@graph": {"urn:p": 1}}, {"urn:p": 1}]"#;
+    post(&site.admin, "application/ld+json", json).send().ok();
+    assert_eq!(
+        site.sizes(&site.admin),
+        "<urn:lab:1> 1 <urn:lab:2> 2 <urn:lab:3> 1 <urn:lab:4> 100000 <urn:lab:5> 100000 <urn:lab:6> 1 <urn:public> 1 0 1"
+    );
+}
+
+#[test]
 fn a_graph_that_it_may_only_write_shows_nothing_and_keeps_its_guards() {
     let site = Site::start(|builder| builder);
     site.insert(HIDDEN);

@@ -120,7 +120,8 @@ async fn quads_of(
     let base =
         base.map_err(|error| cannot_load(source, format_args!("its new URL is not an IRI: {error}")))?;
     let documents = vec![Stored { format, charset, bytes: bytes.into() }];
-    let parsed = documents::parse(server, documents, base, graph.clone(), replaces_graph, room).await?;
+    let target = documents::Target::Graph(graph.clone());
+    let parsed = documents::parse(server, documents, base, target, replaces_graph, room).await?;
     // This is what a failed download or export leaves, and nothing here stands for `--allow-empty`.
     if replaces_graph && parsed.quads.is_empty() {
         return Err(cannot_load(
