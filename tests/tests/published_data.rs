@@ -576,3 +576,48 @@ fn tables_are_loaded_through_a_mapping_with_every_guard_of_a_release() {
     assert!(load(&cluster, &[mapping, "--lenient", whole], 0).contains("c.csv: left out: line 3, column 2"));
     assert_eq!(count(), ["70006"]);
 }
+
+#[test]
+fn a_file_is_known_by_its_start_whatever_its_name_says() {
+    let (cluster, folder) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    let turtle = "# Genes\n@prefix : <urn:> . :a :p 1 .";
+    write(folder.path(), "a.owl", turtle);
+    write(folder.path(), "b.owl", r#" {"@id": "urn:b", "urn:p": 1}"#);
+    write(
+        folder.path(),
+        "catalog-v001.xml",
+        "<catalog xmlns='urn:oasis:names:tc:entity:xmlns:xml:catalog'/>",
+    );
+    assert!(load(&cluster, &[folder.path().to_str().unwrap()], 0).contains("catalog-v001.xml is not loaded"));
+
+    let triple = "<urn:s> <urn:p> <urn:o> .\n";
+    let (mut archive, mut header) = (tar::Builder::new(Vec::new()), tar::Header::new_gnu());
+    header.set_size(triple.len() as u64);
+    archive.append_data(&mut header, "part.nt", triple.as_bytes()).unwrap();
+    let gzip = |bytes: &[u8]| {
+        let mut encoder = flate2::write::GzEncoder::new(Vec::new(), Default::default());
+        encoder.write_all(bytes).and_then(|()| encoder.finish()).unwrap()
+    };
+    let (archive, packed) = (gzip(&archive.into_inner().unwrap()), gzip(triple.as_bytes()));
+    let trix = "<TriX xmlns='http://www.w3.org/2004/03/trix/trix-1/'><graph><triple/></graph></TriX>";
+    for (name, bytes, cause) in [
+        ("genes.nt.tar.gz", archive.clone(), "tar -xf"),
+        ("genes.nt.gz", archive, "tar -xf"),
+        ("twice.nt.gz", gzip(&packed), "compressed twice"),
+        ("padded.nt.gz", [packed, vec![0; 1024]].concat(), "such as zeros"),
+        ("trix.xml", trix.into(), "TriX"),
+        ("turtle.rdf", turtle.into(), "this is Turtle, not RDF/XML"),
+        ("xml.nt", "<?xml version='1.0'?>\n<rdf:RDF/>".into(), "--format rdf"),
+        ("json.ttl", "{\n  \"@context\": {}}".into(), "this is JSON-LD"),
+    ] {
+        let said = load(&cluster, &["--lenient", &write(cluster.dir(), name, bytes)], 1);
+        assert!(said.contains(cause), "{said}");
+    }
+    assert_eq!(subjects(&cluster), ["<urn:a>", "<urn:b>"]);
+
+    let shapes = format!("<http://rdf4j.org/schema/rdf4j#SHACLShapeGraph> {{ {triple} }}");
+    let output = cluster.hexad(&["load", &write(cluster.dir(), "shapes.trig", shapes)]);
+    assert!(
+        output.status.success() && String::from_utf8_lossy(&output.stderr).contains("special graph of RDF4J")
+    );
+}

@@ -34,7 +34,7 @@ pub fn decompress_reserving<'a>(
     let (magic, stored) = peek(Box::new(stored))?;
     let buffered = |bytes| BufReader::with_capacity(BUFFER_BYTES, bytes);
     let text: Text<'a> = if magic.starts_with(GZIP_MAGIC) {
-        Box::new(flate2::bufread::MultiGzDecoder::new(buffered(stored)))
+        Box::new(Gzip(flate2::bufread::MultiGzDecoder::new(buffered(stored))))
     } else if magic == ZSTD_MAGIC || magic == ZSTD_SKIPPABLE_MAGIC {
         Box::new(ZstdDecoder::new(buffered(stored), window_bytes_max, reserve)?)
     } else if magic == XZ_MAGIC {
@@ -53,6 +53,20 @@ pub fn decompress_reserving<'a>(
         return Err(io::Error::other("the compressed file is empty or cut off"));
     }
     Ok(text)
+}
+
+/// Explains the error of a file that has other bytes after its end, which the library takes for a bad header.
+struct Gzip<R>(R);
+
+impl<R: Read> Read for Gzip<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read(buffer).map_err(|error| match error.to_string().as_str() {
+            "invalid gzip header" => io::Error::other(
+                "bytes that are not gzip, such as zeros, follow a part of it. If it is whole, decompress it with `zcat` first",
+            ),
+            _ => error,
+        })
+    }
 }
 
 /// Whether `stored` begins as a compressed file does.

@@ -13,7 +13,7 @@ use crate::broken_statements::{BrokenStatements, is_other_text};
 use crate::dump_marks::WholeDumps;
 use crate::holes::WithoutHoles;
 use crate::lines::{Block, Blocks};
-use crate::meter::{Meter, unreadable};
+use crate::meter::Meter;
 use crate::plain::{self, PlainLine};
 use crate::{foreign, json_ld, rdf_xml, turtle};
 
@@ -33,9 +33,7 @@ pub(crate) fn without_byte_order_marks(mut line: &[u8]) -> &[u8] {
 
 /// The text of CSV or TSV, without its byte-order mark. It is refused as a document is, if it is something else or has a hole.
 pub fn table_text<R: Read>(mut text: R) -> Result<impl Read + use<R>> {
-    let mut start = Vec::new();
-    text.by_ref().take(foreign::START_BYTES as u64).read_to_end(&mut start).map_err(unreadable)?;
-    foreign::refuse_by_start(&start)?;
+    let start = foreign::read_start(&mut text)?;
     foreign::refuse_wide_encoding(&start)?;
     Ok(WithoutHoles::new(std::io::Cursor::new(without_byte_order_marks(&start).to_vec()).chain(text)))
 }
@@ -116,6 +114,7 @@ pub struct Document {
     /// Goes before every blank node label. It is empty for a backup, whose labels are kept.
     blank_prefix: String,
     is_backup: bool,
+    is_format_a_guess: bool,
 }
 
 impl Document {
@@ -130,7 +129,34 @@ impl Document {
             BlankNodes::Restored => String::new(),
         };
         let is_backup = blank_nodes == BlankNodes::Restored;
-        Ok(Self { format, base: base.map(parse).transpose()?, blank_prefix, is_backup })
+        Ok(Self {
+            format,
+            base: base.map(parse).transpose()?,
+            blank_prefix,
+            is_backup,
+            is_format_a_guess: false,
+        })
+    }
+
+    /// For a name such as `.owl`, which publishers give to any syntax: the text's own start overrules the format.
+    #[must_use]
+    pub fn guessing_format(self, is_format_a_guess: bool) -> Self {
+        Self { is_format_a_guess, ..self }
+    }
+
+    /// The start of a text, and the syntax that it is in.
+    fn recognise(&self, text: &mut impl Read) -> Result<(Vec<u8>, RdfFormat)> {
+        let start = foreign::read_start(text)?;
+        match foreign::other_syntax(&start, self.format) {
+            None => Ok((start, self.format)),
+            Some(other) if self.is_format_a_guess && !self.is_line_based() => Ok((start, other)),
+            Some(other) => Err(Error::Invalid(format!(
+                "this is {other}, not {}; say so with its name, with `--format {}`, or with the type {}",
+                self.format,
+                other.file_extension(),
+                other.media_type()
+            ))),
+        }
     }
 
     /// Whether the text can be cut into [`Blocks`], for [`Self::read_block`].
@@ -142,36 +168,35 @@ impl Document {
     /// where a sink that `is_lenient` would be given a piece of a bad statement.
     pub fn blocks<R: Read>(
         &self,
-        text: R,
+        mut text: R,
         block_bytes: usize,
         is_lenient: bool,
-    ) -> Blocks<impl Read + use<R>> {
+    ) -> Result<Blocks<impl Read + use<R>>> {
+        let text = std::io::Cursor::new(self.recognise(&mut text)?.0).chain(text);
         // A restore reads a backup part by part, and has the manifest to say whether it is whole.
         let text = WholeDumps::new(WithoutHoles::new(text), !self.is_backup);
         let broken = is_lenient.then(|| BrokenStatements::new(self.format.supports_datasets()));
-        Blocks::new(text, block_bytes, broken)
+        Ok(Blocks::new(text, block_bytes, broken))
     }
 
     /// Reads a whole text. After an error, the sink must discard the quads that it has been given.
     pub fn read(&self, mut text: impl Read, sink: &mut impl Sink) -> Result<()> {
         if self.is_line_based() {
-            let (mut blocks, mut buffer) = (self.blocks(text, BLOCK_BYTES, sink.is_lenient()), Vec::new());
+            let (mut blocks, mut buffer) = (self.blocks(text, BLOCK_BYTES, sink.is_lenient())?, Vec::new());
             while let Some(block) = blocks.next(buffer, |bytes| sink.reserve(bytes))? {
                 self.read_block(&block, sink)?;
                 buffer = block.text;
             }
             return Ok(());
         }
-        let mut start = Vec::new();
-        text.by_ref().take(foreign::START_BYTES as u64).read_to_end(&mut start).map_err(unreadable)?;
-        foreign::refuse_by_start(&start)?;
-        if self.format != RdfFormat::RdfXml {
+        let (start, format) = self.recognise(&mut text)?;
+        if format != RdfFormat::RdfXml {
             foreign::refuse_wide_encoding(&start)?;
         }
         let text = WithoutHoles::new(start.as_slice().chain(text));
         let mut sink = Scoped { prefix: &self.blank_prefix, sink };
         let (meter, base) = (Meter::new(&mut sink), self.base.clone());
-        match self.format {
+        match format {
             RdfFormat::Turtle => turtle::read(text, base, false, meter),
             RdfFormat::TriG => turtle::read(text, base, true, meter),
             RdfFormat::JsonLd { .. } => json_ld::read(text, base, meter),
@@ -186,9 +211,6 @@ impl Document {
     pub fn read_block(&self, block: &Block, sink: &mut impl Sink) -> Result<()> {
         let sink = &mut Scoped { prefix: &self.blank_prefix, sink };
         let bytes = &block.text[..];
-        if block.lines_before == 0 {
-            foreign::refuse_by_start(bytes)?;
-        }
         // A strict reader finds this too, after any earlier error.
         if sink.is_lenient() && is_cut_off(bytes) {
             return Err(Error::Invalid("the document is cut off inside its last line".into()));

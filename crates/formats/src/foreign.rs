@@ -1,13 +1,20 @@
 //! Formats that ontologies and datasets are published in, and that hexad does not read. Each is named, with a
 //! command that converts it, since a syntax error on line 1 would help nobody.
 
-use hexad_model::{Error, Result};
+use std::io::Read;
 
-use crate::compression::extension;
-use crate::document::BYTE_ORDER_MARK;
+use hexad_model::{Error, Result};
+use oxrdfio::{JsonLdProfileSet, RdfFormat};
+
+use crate::compression::{extension, is_compressed};
+use crate::document::without_byte_order_marks;
+use crate::meter::unreadable;
 
 /// How much of a document is looked at.
-pub(crate) const START_BYTES: usize = 4096;
+const START_BYTES: u64 = 4096;
+/// Where a tar archive has its mark, and the two forms of that.
+const TAR_MARK_AT: usize = 257;
+const TAR_MARKS: [&[u8]; 2] = [b"ustar\0", b"ustar  \0"];
 
 const ROBOT: &str = "convert it with ROBOT: `robot convert --input FILE --output FILE.ttl`";
 const SAVE_AS_CSV: &str = "save its sheet as \"CSV UTF-8\", and load that with --mapping";
@@ -22,7 +29,28 @@ struct Foreign {
 
 const OWL_XML: Foreign =
     Foreign { name: "OWL/XML (not RDF/XML)", extension: "owx", starts: &[], remedy: ROBOT };
-const FORMATS: [Foreign; 8] = [
+const TAR: Foreign = Foreign {
+    name: "a tar archive",
+    extension: "tar",
+    starts: &[],
+    remedy: "unpack it with `tar -xf`, and load the folder",
+};
+const TRIX: Foreign = Foreign {
+    name: "TriX (not RDF/XML)",
+    extension: "trix",
+    starts: &[],
+    remedy: "convert it with Jena: `riot --syntax trix --output nquads FILE`",
+};
+const FORMATS: [Foreign; 12] = [
+    TAR,
+    Foreign { extension: "tgz", ..TAR },
+    TRIX,
+    Foreign {
+        name: "a 7-Zip archive",
+        extension: "7z",
+        starts: &["7z\u{FFFD}\u{FFFD}'"],
+        remedy: "unpack it with `7z x`",
+    },
     Foreign {
         name: "the OBO format",
         extension: "obo",
@@ -108,25 +136,62 @@ pub(crate) fn refuse_wide_encoding(text: &[u8]) -> Result<()> {
     )))
 }
 
-/// Fails if a text begins as one of those formats does. Files called `.owl` come in most of them.
-pub(crate) fn refuse_by_start(text: &[u8]) -> Result<()> {
-    let start = text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(text);
-    let start = String::from_utf8_lossy(&start[..start.len().min(START_BYTES)]);
-    let mut lines =
-        start.lines().map(str::trim_start).filter(|line| !line.is_empty() && !line.starts_with(['#', '!']));
-    let first_line = lines.next().unwrap_or_default();
+/// The first bytes of `text`, unless they are those of a format that cannot be read. Files called `.owl` come in most.
+pub(crate) fn read_start(text: &mut impl Read) -> Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    text.take(START_BYTES).read_to_end(&mut bytes).map_err(unreadable)?;
+    if bytes.get(TAR_MARK_AT..).is_some_and(|rest| TAR_MARKS.iter().any(|mark| rest.starts_with(mark))) {
+        return Err(TAR.refusal());
+    }
+    if is_compressed(&bytes) && str::from_utf8(&bytes).is_err() {
+        return Err(Error::Invalid("this is compressed twice; decompress it once, and load that".into()));
+    }
+    let start = String::from_utf8_lossy(without_byte_order_marks(&bytes));
+    let first_line = from_first_statement(&start);
     if let Some(format) =
         FORMATS.iter().find(|it| it.starts.iter().any(|start| first_line.starts_with(start)))
     {
         return Err(format.refusal());
     }
-    let root = start.split('<').skip(1).find(|tag| !tag.starts_with(['?', '!'])).unwrap_or_default();
-    let is_ontology = root.strip_prefix("Ontology").is_some_and(|rest| rest.starts_with(char::is_whitespace));
-    if first_line.starts_with('<')
-        && is_ontology
-        && (root.contains("ontologyIRI=") || start.contains("<Prefix name="))
-    {
-        return Err(OWL_XML.refusal());
+    let tags = first_line.strip_prefix('<').unwrap_or_default();
+    let root = tags.split('<').find(|tag| !tag.starts_with(['?', '!'])).unwrap_or_default();
+    match root.split_whitespace().next().unwrap_or_default() {
+        "Ontology" if root.contains("ontologyIRI=") || start.contains("<Prefix name=") => {
+            Err(OWL_XML.refusal())
+        }
+        _ if root.contains("\"http://www.w3.org/2004/03/trix/")
+            || root.contains("'http://www.w3.org/2004/03/trix/") =>
+        {
+            Err(TRIX.refusal())
+        }
+        _ => Ok(bytes),
     }
-    Ok(())
+}
+
+/// A text without the blank lines and comments at its start.
+fn from_first_statement(mut text: &str) -> &str {
+    while text.trim_start().starts_with(['#', '!']) {
+        text = text.trim_start().split_once(['\n', '\r']).map_or("", |(_, rest)| rest);
+    }
+    text.trim_start()
+}
+
+/// The syntax that a text must be in, if it begins so, and cannot be in the `declared` one.
+pub(crate) fn other_syntax(start: &[u8], declared: RdfFormat) -> Option<RdfFormat> {
+    let start = String::from_utf8_lossy(without_byte_order_marks(start));
+    let text = from_first_statement(&start).to_ascii_lowercase();
+    let begins = |starts: &[&str]| starts.iter().any(|start| text.starts_with(start));
+    let is_json =
+        text.trim_start_matches(['[', '{', ' ', '\t', '\r', '\n']).starts_with("\"@") && begins(&["[", "{"]);
+    match declared {
+        RdfFormat::RdfXml | RdfFormat::JsonLd { .. }
+            if begins(&["@prefix", "@base", "prefix ", "base ", "<http://", "<https://"]) =>
+        {
+            Some(RdfFormat::Turtle)
+        }
+        RdfFormat::JsonLd { .. } if is_json => None,
+        _ if is_json => Some(RdfFormat::JsonLd { profile: JsonLdProfileSet::empty() }),
+        RdfFormat::RdfXml => None,
+        _ => (begins(&["<?xml ", "<rdf:rdf "]) && text.contains("<rdf:rdf")).then_some(RdfFormat::RdfXml),
+    }
 }

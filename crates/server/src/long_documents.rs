@@ -150,7 +150,8 @@ impl Parsing {
                 .and_then(|()| parter.send_part())
                 .map_err(at_the_end);
         }
-        let mut blocks = self.document.blocks(text, parter.part_bytes / BLOCKS_PER_PART, false);
+        let mut blocks =
+            self.document.blocks(text, parter.part_bytes / BLOCKS_PER_PART, false).map_err(at_the_end)?;
         while !self.has_failed.load(Relaxed)
             && let Some(block) = blocks.next(Vec::new(), |bytes| parter.reserve(bytes)).map_err(at_the_end)?
         {

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use hexad_model::{Id, Inline, Result, TermList, TermParts, TermRef};
+use hexad_model::{Error, Id, Inline, Result, TermList, TermParts, TermRef};
 use parking_lot::Mutex;
 
 use super::allowance::SharedMemory;
@@ -44,6 +44,8 @@ pub(crate) struct Parsed {
     pub segments: Vec<Extents>,
     pub hub_counts: HubCounts,
     pub ill_typed: IllTyped,
+    /// What is amiss with one of the graphs whose names mean something else in another store.
+    pub special_graph: Option<Error>,
 }
 
 impl Parsed {
@@ -57,6 +59,7 @@ impl Parsed {
             segments,
             hub_counts: HubCounts::default(),
             ill_typed: IllTyped::default(),
+            special_graph: None,
         }
     }
 }
@@ -184,8 +187,10 @@ impl<'a> ChunkBuilder<'a> {
             renumbered[number as usize] = position;
         }
         let mut object_counts = vec![0u32; terms.len()];
+        let mut is_graph = vec![false; terms.len()];
         for quad in self.quads.as_chunks_mut::<4>().0 {
             object_counts[quad[2] as usize] += 1;
+            is_graph[quad[3] as usize] = true;
             quad.iter_mut().for_each(|number| *number = renumbered[*number as usize]);
         }
         let chunk = Chunk {
@@ -194,8 +199,15 @@ impl<'a> ChunkBuilder<'a> {
         };
 
         let ill_typed = IllTyped::among(terms.iter().zip(object_counts.iter().copied()));
+        let special_graph = terms.iter().zip(is_graph).find_map(|(term, is_graph)| match term.parts() {
+            TermParts::Iri(iri) if is_graph => {
+                hexad_sparql::check_graph_name(&oxrdf::NamedNode::new_unchecked(iri)).err()
+            }
+            _ => None,
+        });
 
         let mut parsed = self.parsed.lock();
+        parsed.special_graph = parsed.special_graph.take().or(special_graph);
         parsed.ill_typed.add(ill_typed);
         parsed.quad_count += quad_count;
         parsed.term_bytes += term_bytes;

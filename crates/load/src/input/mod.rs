@@ -18,7 +18,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use crossbeam_channel::{Receiver, Sender};
-use hexad_formats::{BlankNodes, Block, Document, RemoteContext, Sink};
+use hexad_formats::{BlankNodes, Block, Document, RemoteContext, Sink, extension};
 use hexad_model::{Error, Result, TermParts};
 use hexad_tables::{Barren, Part};
 use indicatif::ProgressBar;
@@ -134,7 +134,8 @@ pub(crate) fn parse(
             Origin::Backup => BlankNodes::Restored,
         };
         match source.syntax {
-            Syntax::Rdf(format) => Document::new(format, source.base_iri.as_deref(), blank_nodes).map(Some),
+            Syntax::Rdf(format) => Document::new(format, source.base_iri.as_deref(), blank_nodes)
+                .map(|it| Some(it.guessing_format(extension(&source.name).as_deref() == Some("owl")))),
             Syntax::Table => Ok(None),
         }
     };
@@ -206,6 +207,9 @@ fn warn(parsed: &Parsed, left_out: u64) {
         _ => eprintln!("warning: {left_out} invalid statements were left out."),
     }
     parsed.ill_typed.warn();
+    if let Some(problem) = &parsed.special_graph {
+        eprintln!("warning: the input's quads are loaded as they are, but {problem}.");
+    }
 }
 
 /// Adds the name of the document to an error that is the document's fault.
@@ -331,10 +335,12 @@ impl Input<'_> {
             return;
         }
         let allowance = self.allowance();
-        let mut blocks = match self.sources[index].read(self.progress, self.settings, &allowance) {
-            Ok(text) => document.blocks(text, BLOCK_BYTES, self.settings.is_lenient),
-            Err(error) => return self.fail((index, 0), error),
-        };
+        let text = self.sources[index].read(self.progress, self.settings, &allowance);
+        let mut blocks =
+            match text.and_then(|text| document.blocks(text, BLOCK_BYTES, self.settings.is_lenient)) {
+                Ok(blocks) => blocks,
+                Err(error) => return self.fail((index, 0), error),
+            };
         loop {
             let buffer = self.spare_buffers.lock().pop().unwrap_or_default();
             match blocks.next(buffer, |bytes| allowance.reserve(bytes).and_then(|()| self.stop.check())) {

@@ -40,6 +40,8 @@ const NOTE_SUFFIXES: [&str; 12] = [
     ".metalink",
 ];
 pub(crate) const NEEDS_MAPPING: &str = "a table needs --mapping FILE.rq: a CONSTRUCT that makes triples of each row, with the columns as variables";
+/// Protégé leaves this list of imports in every folder of ontologies.
+const PROTEGE_CATALOG: &str = "catalog-v001.xml";
 const GROUP_OR_OTHERS_MAY_READ: u32 = 0o044;
 
 pub(crate) type Reader = Box<dyn Read + Send>;
@@ -87,7 +89,7 @@ impl Folder {
     pub fn is_data(&self, name: &str) -> bool {
         let is_expected = match self.expected {
             Expected::Given(_) => true,
-            Expected::Documents => format_of_name(name).is_some(),
+            Expected::Documents => format_of_name(name).is_some() && !name.ends_with(PROTEGE_CATALOG),
             Expected::Tables => is_name_of_table(name),
         };
         !is_rsyncs(Path::new(name)) && (is_expected || refuse_by_name(name).is_err())
@@ -114,6 +116,9 @@ fn is_note(entry: &DirEntry, expected: Expected) -> bool {
         Some(stem) => !name.ends_with(".txt") || format_of_name(stem).is_none(),
         None => !name.contains('.') && is_prose,
     };
+    if name == PROTEGE_CATALOG {
+        return true;
+    }
     has_name_of_note
         && entry.file_type().is_file()
         && !may_hold_rdf(entry.path(), !is_prose && !name.ends_with(".md")).unwrap_or(true)
