@@ -1,5 +1,6 @@
 //! What the W3C's tests of `/store` leave out: bad documents, and descriptions of the store.
 
+use std::collections::BTreeSet;
 use std::io::Read;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -272,4 +273,41 @@ fn a_post_whose_key_is_forgotten_makes_a_new_graph_and_its_repeat_names_that() {
     assert_eq!([post(&first), post(&second)], [taken, new.clone()]);
     assert_eq!(second.select(1, &format!("SELECT * {{ GRAPH <{new}> {{ ?s ?p ?o }} }}")).len(), 1);
     assert_eq!(second.select(1, "SELECT * { GRAPH ?g { ?s ?p ?o } }").len(), 2);
+}
+
+#[test]
+fn turtle_has_the_prefixes_that_it_needs_and_each_subject_once() {
+    let cluster = Cluster::builder().flag("--shards=4").start();
+    let put = |graph: &str, text: &[u8]| {
+        cluster.request(1, "PUT", "/store").parameter("graph", graph).body("text/turtle", text).send().ok()
+    };
+    let get = |graph: &str, format| {
+        cluster.request(1, "GET", "/store").parameter("graph", graph).parameter("format", format)
+    };
+    put("urn:g", b"<http://e/GO_1> <http://e/p> 1, 2; a <http://www.w3.org/2002/07/owl#Class> .");
+    let query = "PREFIX GO: <http://e/GO_> PREFIX owl: <http://e/> PREFIX unused: <urn:>
+        CONSTRUCT { ?s ?p ?o } FROM <urn:g> { ?s ?p ?o } ORDER BY ?o";
+    let text =
+        cluster.query_request(1, query).send().ok().text().replace(" 2,\n        1 ", " 1,\n        2 ");
+    assert_eq!(
+        text,
+        "@prefix GO: <http://e/GO_> .\n@prefix owl: <http://e/> .\n\n\
+         GO:1 a <http://www.w3.org/2002/07/owl#Class> ;\n    owl:p 1,\n        2 .\n"
+    );
+
+    let objects = format!(
+        "'01'^^xsd:int, 1.0, 'a\"'@en, rdf:type, <{0}>, <{0}-a>, <{0}a.>, <{0}1_é>",
+        "http://www.w3.org/2002/07/owl#"
+    );
+    let mut data = "PREFIX xsd: <http://www.w3.org/2001/XMLSchema#> PREFIX rdf: <http://www.w3.org/1999/02/22-rdf-syntax-ns#>".to_owned();
+    data.extend((0..1000).map(|n| format!("<urn:s{n}> rdf:value {objects}; a <urn:T> .\n")));
+    put("urn:g", format!("{data} <urn:s0> rdf:value '{}' .", "\\t".repeat(50_000)).as_bytes());
+    let lines = |graph| BTreeSet::from_iter(get(graph, "nt").send().ok().text().lines().map(str::to_owned));
+    for stream in ["false", "true"] {
+        let turtle = get("urn:g", "turtle").parameter("stream", stream).send().ok().text();
+        assert!(stream == "true" || turtle.matches("\n<urn:s").count() == 1000);
+        assert_eq!(turtle.matches("@prefix").count(), 3, "{turtle:.400}");
+        put("urn:copy", turtle.as_bytes());
+        assert!(lines("urn:copy") == lines("urn:g"));
+    }
 }

@@ -24,7 +24,7 @@ use crate::frames::Frame;
 use crate::idempotency::Written;
 use crate::parameters::{Parameters, header_list};
 use crate::plans::Parsed;
-use crate::results::{Format, Shape};
+use crate::results::{Format, Namespaces, Shape, Turtle};
 use crate::room::Room;
 use crate::running::Job;
 use crate::sink::{Destination, Sink, Streamed};
@@ -50,6 +50,8 @@ pub struct Question {
     confirmed: Option<Confirmation>,
     shape: Arc<Shape>,
     format: Format,
+    /// The prefixes to use, if the format has any.
+    namespaces: Option<Arc<Namespaces>>,
     coding: Option<Coding>,
     wants_digest: bool,
     /// Whether the client is told what the query waited for.
@@ -116,8 +118,15 @@ impl Question {
         let shows_timing = wants_timing && request.scope.graphs.is_all();
         // Parquet is compressed already, and Arrow is for those who would not wait for that.
         let coding = Coding::accepted(&head.headers).filter(|_| !is_frame);
+        let namespaces = matches!(format, Format::Turtle | Format::TriG).then(|| {
+            // The job keeps the start of its text, which is where prefixes are declared.
+            let (layout, declared) = (server.node.log().layout(), hexad_sparql::declared_prefixes(&job.text));
+            let stored = layout.prefixes.0.iter().map(|(name, iri)| (name.as_str(), iri.as_str()));
+            Arc::new(Namespaces::new(stored.chain(declared)))
+        });
         Ok(Self {
             job,
+            namespaces,
             request,
             check: Client::of(head).check.clone(),
             confirmed: None,
@@ -193,7 +202,8 @@ impl Question {
                     let frame = Frame::new(format, variables, server.spools.open(&self.connection), memory);
                     Sink::of_frame(frame, destination, memory)
                 }
-                _ => Sink::new(self.format, &self.shape, destination, memory),
+                _ => Sink::new(self.format, &self.shape, destination, memory)
+                    .with_turtle(self.namespaces.clone().map(Turtle::new)),
             };
             Ok(Digesting { sink, digest: self.wants_digest.then(GraphDigest::default) })
         };
@@ -236,7 +246,7 @@ impl Question {
     }
 
     async fn stream_to(self, server: Arc<Server>, sender: mpsc::Sender<Streamed>) -> Result<(), Problem> {
-        let Self { job, request, shape, format, connection, _room: room, .. } = self;
+        let Self { job, request, shape, format, namespaces, connection, _room: room, .. } = self;
         let node = server.node.clone();
         let run = async move {
             let _room = room;
@@ -245,7 +255,9 @@ impl Question {
                 connection: connection.clone(),
                 permit: None,
             };
-            let new_sink = || Ok(Sink::new(format, &shape, destination(), &node.env().memory));
+            let turtle = || namespaces.clone().map(Turtle::new);
+            let new_sink =
+                || Ok(Sink::new(format, &shape, destination(), &node.env().memory).with_turtle(turtle()));
             Ok(node.query(request, new_sink).await?.sink)
         };
         // Only the rows are under the deadline: the end of a whole answer may wait for its client.

@@ -9,7 +9,7 @@ use crate::Problem;
 use crate::coding::{Coding, Compressor};
 use crate::connections::{Connection, Hold};
 use crate::frames::Frame;
-use crate::results::{Format, ResultWriter, Shape};
+use crate::results::{Format, ResultWriter, Shape, Turtle};
 use crate::spool::Spool;
 
 /// Large enough to make system calls rare, and small enough to stay in the processor's cache.
@@ -18,11 +18,15 @@ const CHUNK_BYTES: usize = 120 << 10;
 const CHUNK_CAPACITY_BYTES: usize = 128 << 10;
 /// Shorter answers fit in a packet as they are.
 const COMPRESSED_BYTES_MIN: usize = 1024;
+/// Turtle groups the triples that fit in this much.
+const WINDOW_BYTES_MAX: usize = 32 << 20;
 
 pub struct Sink {
     writer: Writer,
     output: Output,
-    /// For the escaped terms of the batch that is being written.
+    /// Takes the batches that there is memory to group. `writer` gives the others a line for each triple.
+    turtle: Option<Box<Turtle>>,
+    /// For the escaped terms of the batch that is being written, or for Turtle's window.
     escaped: Reservation,
     memory: Memory,
 }
@@ -78,10 +82,18 @@ impl Sink {
     }
 
     fn with(writer: Writer, output: Output, memory: &Memory) -> Self {
-        Self { writer, output, escaped: memory.empty(Pool::Client), memory: memory.clone() }
+        Self { writer, output, turtle: None, escaped: memory.empty(Pool::Client), memory: memory.clone() }
+    }
+
+    #[must_use]
+    pub fn with_turtle(self, turtle: Option<Turtle>) -> Self {
+        Self { turtle: turtle.map(Box::new), ..self }
     }
 
     pub async fn finish(mut self) -> Result<Destination> {
+        if let Some(turtle) = &mut self.turtle {
+            Box::pin(turtle.write_window(&mut self.output)).await?;
+        }
         match self.writer {
             Writer::Text(writer) => writer.end(&mut self.output.chunk)?,
             Writer::Frame(frame) => Box::pin(frame.write_to(&mut self.output, &self.memory)).await?,
@@ -92,16 +104,34 @@ impl Sink {
 
 impl AnswerSink for Sink {
     async fn rows(&mut self, batch: AnswerRows) -> Result<()> {
-        let Self { writer, output, escaped, memory } = self;
+        let Self { writer, output, turtle, escaped, memory } = self;
         let writer = match writer {
             Writer::Text(writer) => writer,
             Writer::Frame(frame) => return Box::pin(frame.add(&batch)).await,
         };
         // It only saves time, so it leaves half of the pool to requests.
-        let reserve = |bytes: usize| {
+        let reserve = |escaped: &mut Reservation, bytes: usize| {
             memory.used(Pool::Client) + bytes <= memory.limit(Pool::Client) / 2 && escaped.try_grow(bytes)
         };
-        if writer.prepare(&batch, reserve)? {
+        if let Some(turtle) = turtle {
+            let (bytes, is_streamed) =
+                (Turtle::bytes_for(&batch), matches!(output.destination, Destination::Stream { .. }));
+            let mut has_room = escaped.bytes() + bytes <= WINDOW_BYTES_MAX && reserve(escaped, bytes);
+            if !has_room {
+                Box::pin(turtle.write_window(output)).await?;
+                escaped.shrink(usize::MAX);
+                has_room = reserve(escaped, bytes);
+            }
+            if has_room {
+                turtle.add(batch);
+                if is_streamed {
+                    Box::pin(turtle.write_window(output)).await?;
+                    escaped.shrink(usize::MAX);
+                }
+                return Ok(());
+            }
+        }
+        if writer.prepare(&batch, |bytes| reserve(escaped, bytes))? {
             let mut row = 0;
             while row < batch.rows {
                 row = writer.write(&batch, row, &mut output.chunk, CHUNK_BYTES)?;
@@ -145,7 +175,12 @@ impl Output {
         Ok(destination)
     }
 
-    async fn pass_on_if_full(&mut self) -> Result<()> {
+    /// The caller may add a row to it, and must then call [`Self::pass_on_if_full`].
+    pub fn chunk(&mut self) -> &mut Vec<u8> {
+        &mut self.chunk
+    }
+
+    pub async fn pass_on_if_full(&mut self) -> Result<()> {
         let held_bytes = self.chunk.capacity() + self.destination.size_bytes();
         if held_bytes > self.buffers.bytes() {
             self.buffers.force_grow(held_bytes - self.buffers.bytes());

@@ -27,8 +27,9 @@ pub use expr::{Comparison, Expr, Function, Scope, operands, operands_mut};
 pub use ordinal::{compare_ids, ordinal, ranges_within};
 pub use parse::{
     DEPTH_MAX, Declarations, Parameterised, Reserve, STR_SPLIT, check_graph_name, check_prefix_name,
-    is_hidden, parameterise, parse_mapping, parse_parameterised, parse_query, parse_query_within,
-    parse_update, parse_update_within, placeholder, service_text, undeclared_prefixes, variables,
+    declared_prefixes, is_hidden, parameterise, parse_mapping, parse_parameterised, parse_query,
+    parse_query_within, parse_update, parse_update_within, placeholder, service_text, undeclared_prefixes,
+    variables,
 };
 pub use remote_blank::RemoteBlanks;
 pub use repetition::{Repetition, has_zero_steps};

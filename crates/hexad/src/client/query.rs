@@ -19,7 +19,7 @@ Examples:
 pub struct Args {
     #[command(flatten)]
     text: Text,
-    /// How to print the answer [default: table on a terminal; tsv or turtle in a pipe]
+    /// How to print the answer [default: table on a terminal; tsv or ntriples in a pipe]
     #[arg(long, value_enum)]
     format: Option<Format>,
     /// Read the snapshot of this commit or tag, and not the latest
@@ -65,7 +65,7 @@ impl Format {
             Self::Json => "application/json",
             Self::Xml => "application/xml",
             Self::Csv => "text/csv",
-            Self::Tsv => "text/tab-separated-values, text/turtle",
+            Self::Tsv => "text/tab-separated-values, application/n-triples",
             Self::Turtle => "text/turtle",
             Self::Ntriples => "application/n-triples",
             Self::Arrow => "application/vnd.apache.arrow.stream",

@@ -90,7 +90,7 @@ pub fn n_triples<'t>(term: TermParts<'t>, out: &mut Out<'_, 't>) {
 }
 
 /// Whether Turtle, given just `value`, would read this very literal.
-fn reads_back_bare(value: &str, datatype: &str) -> bool {
+pub fn reads_back_bare(value: &str, datatype: &str) -> bool {
     let digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
     let integer = |text: &str| digits(text.strip_prefix(['+', '-']).unwrap_or(text));
     let decimal =

@@ -19,6 +19,7 @@ mod punctuation;
 mod rdf_xml;
 #[cfg(test)]
 mod tests;
+mod turtle;
 
 use hexad_model::{AnswerRows, Error, Result, TermParts, TermRef};
 use hexad_runtime::prefetch;
@@ -28,6 +29,7 @@ pub(crate) use format::weighted;
 pub use out::Piece;
 use out::{ESCAPED_BYTES_PER_BYTE_MAX, Out};
 use punctuation::Punctuation;
+pub use turtle::{Namespaces, Turtle};
 
 /// A batch's text is larger than the processor's caches, so a cell's term is asked for this many cells ahead.
 const LOOK_AHEAD_CELLS: usize = 16;

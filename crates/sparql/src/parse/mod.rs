@@ -35,7 +35,7 @@ use self::limits::Limits;
 pub use self::limits::{DEPTH_MAX, Reserve};
 pub use self::parameters::{Parameterised, parameterise, parse_parameterised, placeholder};
 pub use self::pattern::service_text;
-pub use self::prefixes::{Declarations, check_prefix_name, undeclared_prefixes};
+pub use self::prefixes::{Declarations, check_prefix_name, declared_prefixes, undeclared_prefixes};
 use self::query::Level;
 use self::special_graphs::GraphVariables;
 pub use self::special_graphs::check_graph_name;

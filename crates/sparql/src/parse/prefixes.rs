@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use hexad_model::{Error, Result};
+use hexad_model::{Error, Result, TermParts};
 
 use super::token::{Kind, Tokens, bare_escapes, without_bare_escapes};
 
@@ -26,6 +26,25 @@ pub fn undeclared_prefixes(text: &str, count_max: usize) -> Vec<String> {
         is_declaration = token.is("PREFIX");
     }
     undeclared
+}
+
+/// The name and the IRI of each prefix that is declared at the start of `text`, if that IRI is absolute as it is written.
+pub fn declared_prefixes(text: &str) -> Vec<(&str, &str)> {
+    let mut tokens = Tokens::new(text);
+    let mut next = || tokens.next().ok().filter(|token| token.kind != Kind::End);
+    let mut declared = Vec::new();
+    while let Some((keyword, first)) = next().zip(next()) {
+        if keyword.is("BASE") {
+            continue;
+        }
+        let name = first.text.strip_suffix(':').filter(|_| keyword.is("PREFIX"));
+        let iri = next().and_then(|iri| iri.text.strip_prefix('<')?.strip_suffix('>'));
+        let Some((name, iri)) = name.zip(iri) else { break };
+        if check_prefix_name(name).is_ok() && TermParts::Iri(iri).check().is_ok() {
+            declared.push((name, iri));
+        }
+    }
+    declared
 }
 
 impl Declarations {
