@@ -198,6 +198,14 @@ step_json_ld() {
   tests/json_ld/run.sh 5000
 }
 
+# The W3C's suites for the readers. HEXAD_JSON_LD_TESTS is the folder `tests` of w3c/json-ld-api.
+step_w3c_syntaxes() {
+  needs test-build
+  spare_cores
+  HEXAD_RDF_TESTS=$(realpath "${HEXAD_RDF_TESTS:-../shared/w3c}") \
+    HEXAD_JSON_LD_TESTS=$(realpath "${HEXAD_JSON_LD_TESTS:-../shared/w3c/json-ld}") suite syntaxes w3c -- --ignored --nocapture
+}
+
 # Suites on real processes
 
 # The open bugs, which are expected to fail, and those fixed ones that need namespaces.

@@ -106,8 +106,8 @@ def check_batch(job):
         else:
             faults.append(f"seed {seed} is misread: {line}\n  hexad: {ours}\n  jsonld.js: {script}\n  PyLD: {python}")
     for (line, wanted), ours in zip(expansions, read_all([reader], [line for line, _ in expansions]), strict=True):
-        # The specification drops what has no valid IRI, and hexad refuses it. Expanding also keeps keywords where the subset has none.
-        is_excused = ours.startswith("!") and re.search("not an absolute IRI|not a language tag|stands for no IRI|in a node|beside it|@direction", ours + line)
+        # The specification drops what has no valid IRI, and hexad refuses it. So it does with a blank node as a property.
+        is_excused = ours.startswith("!") and re.search("not an absolute IRI|not a language tag|stands for no IRI|cannot be a property|beside it", ours)
         counts["expanded, and " + ("refused for a reason" if is_excused else "read as both do")] += 1
         if not is_excused and shape(quads_of(ours)) != wanted:
             faults.append(f"an expanded document is misread or refused: {line}\n  hexad: {ours}")

@@ -16,8 +16,10 @@ class Generator:
         self.random = random.Random(seed)
         self.seed = seed
         self.pick = self.random.choice
-        # How often it uses what is outside hexad's subset, or is no JSON-LD at all.
+        # How often it uses what is rare, or is no JSON-LD at all.
         self.oddness = self.pick([0, 0, 0, 0.01, 0.05])
+        # How often it uses the contexts of types, maps of nodes, and the other features that came with 1.1.
+        self.novelty = self.pick([0, 0.1, 0.3])
         self.aliases = {name: keyword for name, keyword in ALIASES.items() if self.chance(0.4)}
         self.remote = {}
 
@@ -69,8 +71,10 @@ class Generator:
             definition["@container"] = self.pick(["@set", "@list", "@list", ["@list"], "@language", ["@set", "@language"]])
         if self.chance(0.04):
             definition["@protected"] = self.chance(0.7)
-        if self.chance(0.3) and depth < 3 and (name not in "TU" or self.is_odd()):
-            definition["@context"] = self.context(depth + 1)
+        if self.chance(self.novelty) and "@reverse" not in definition:
+            definition["@container"] = self.pick(["@index", "@id", "@type", "@graph", ["@graph", "@id"], ["@graph", "@index"]])
+        if self.chance(0.3) and depth < 3 and (name not in "TU" or self.novelty):
+            definition["@context"] = self.context(depth + 1, owner=name)
         if self.is_odd():
             key, value = self.pick([("@container", self.pick(["@index", "@id", "@type", "@graph", ["@graph", "@id"]])), ("@nest", "@nest"),
                                     ("@type", self.pick(["@json", "@none"])), ("@direction", "rtl"), ("@prefix", True), ("@context", None),
@@ -78,7 +82,8 @@ class Generator:
             definition[key] = value
         return self.shuffled(definition)
 
-    def context(self, depth, is_outermost=False):
+    def context(self, depth, is_outermost=False, owner=None):
+        """Both processors apply the context of a term, its `owner`, twice. So that one must mean the same the second time."""
         context = {}
         for key, probability, values in [
             ("@vocab", 0.7 if is_outermost else 0.15, ["http://v/", "http://w/n#"] * 4 + ["p:", "sub/", "", None]),
@@ -87,6 +92,8 @@ class Generator:
         ]:
             if self.chance(probability):
                 context[key] = self.pick(values)
+        if self.novelty:  # PyLD fails on these, and jsonld.js alone drops the link to a graph that has no statement.
+            context = {key: value for key, value in context.items() if value is not None}
         for prefix in PREFIXES:
             if self.chance(0.6 if is_outermost else 0.15):
                 namespace = self.pick(["http://p/", "http://q/n#", "http://o/GO_", "p:deep/" if prefix == "q" else "urn:p:"])
@@ -97,12 +104,18 @@ class Generator:
             context.update({name: self.pick([keyword, {"@id": keyword}]) for name, keyword in self.aliases.items()})
         if self.is_odd():
             context.update([self.pick([("@propagate", False), ("@direction", "ltr"), ("@base", None), ("type", "http://e/type")])])
+        if owner is not None:
+            is_relative = {key: not str(context.get(key)).startswith(("http:", "None")) for key in ("@vocab", "@base")}
+            context = {key: value for key, value in context.items() if key != owner and not is_relative.get(key)}
         context = self.shuffled(context)
         if self.chance(0.12):
             url = f"http://contexts/{self.seed}/{len(self.remote)}"
+            context.pop("@base", None)  # Both processors follow it there, and the specification does not.
             self.remote[url] = {"@context": context}
             context = url
-        if self.chance(0.15):
+        if self.chance(self.novelty / 4):
+            return [None, context]
+        if self.chance(0.15) and owner is None:
             more = None if self.is_odd() else self.context(depth + 1)
             return [context] + (more if isinstance(more, list) else [more])
         return context
@@ -128,6 +141,8 @@ class Generator:
             value = {"@list": self.one_or_some(lambda: self.value(depth + 1))}
         elif kind < 0.68:
             return {self.pick(LANGUAGES + ["none"]): self.one_or_some(lambda: self.pick(TEXTS + [None])) for _ in range(2)}
+        elif kind < 0.68 + self.novelty / 3:
+            return {self.pick(["T", "U", "@none", self.iri()]): self.one_or_some(lambda: self.node(depth + 2), 2) for _ in range(2)}
         elif kind < 0.69 or self.is_odd():
             return self.some(lambda: self.value(depth + 1), 2)
         else:
@@ -149,7 +164,8 @@ class Generator:
             ("@type", 0.35, lambda: self.one_or_some(lambda: self.name() if self.is_odd() else self.pick(["T", "U", "_:x", self.iri()]))),
             ("@graph", 0.08 * (depth < 3), lambda: self.one_or_some(lambda: self.node(depth + 1), 2)),
             ("@reverse", 0.07 * (depth < 3), lambda: {self.name(): self.one_or_some(lambda: self.node(depth + 1), 2)}),
-            ("@nest", self.oddness, lambda: {self.name(): self.scalar()}), ("@included", self.oddness, lambda: [self.node(4)]),
+            ("@nest", self.novelty / 2, lambda: {self.name(): self.scalar()}),
+            ("@included", self.novelty / 2 * (depth < 3), lambda: [self.node(4)]),
         ]:
             if self.chance(probability):
                 node[self.keyword(keyword)] = make()

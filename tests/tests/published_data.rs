@@ -58,6 +58,28 @@ fn a_folder_is_loaded_whole_and_what_is_left_out_or_ill_typed_is_named() {
 }
 
 #[test]
+fn a_context_can_be_read_from_a_file_that_stands_for_its_url() {
+    let cluster = Cluster::start(1);
+    let copy = |url: &str, name, text| format!("--context={url}={}", write(cluster.dir(), name, text));
+    let outer = copy("https://contexts.invalid/", "outer.json", r#"{"@context": {"@import": "inner?v=1"}}"#);
+    let inner =
+        copy("https://contexts.invalid/inner?v=1", "inner.json", r#"{"@context": {"name": "urn:p"}}"#);
+    let document = r#"{"@context": "https://contexts.invalid", "@id": "urn:a", "name": {"@value": "a", "@direction": "rtl"}}"#;
+    let document = write(cluster.dir(), "a.jsonld", document);
+    assert!(load(&cluster, &[&outer, &document], 1).contains("--context URL=FILE"));
+    assert!(load(&cluster, &[&outer, &inner, &document], 0).contains("no @direction"));
+    assert_eq!(subjects(&cluster), ["<urn:a>"]);
+
+    // The specification gives these no triple, which must not empty a graph.
+    for text in [r#"{"@value": "lost"}"#, r#"{"@id": "urn:a", "urn:p": null}"#] {
+        let empty = write(cluster.dir(), "empty.jsonld", text);
+        assert!(load(&cluster, &["--allow-empty", "--allow-shrink", &empty], 1).contains("no triple"));
+        let put = cluster.request(1, "PUT", "/store?graph=urn:g").body("application/ld+json", text);
+        assert_eq!(put.send().status, 400);
+    }
+}
+
+#[test]
 fn json_ld_contexts_come_only_from_allowed_places() {
     const CONTEXT: &str = r#"{"@context": {"name": "urn:p"}}"#;
     let web = web_server(|Visit { path, mut socket, .. }| {

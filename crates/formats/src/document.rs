@@ -63,7 +63,8 @@ pub trait Sink {
     /// Tells a lenient sink that the line which was just left out does not even look like a statement.
     fn note_other_text(&mut self) {}
 
-    /// Tells of a key in JSON-LD that no context mentions, and whose value is therefore dropped.
+    /// Tells of a key in JSON-LD whose value is dropped: one that no context mentions, a `@direction`, or a `@value` or
+    /// `@list` that belongs to no property.
     fn note_unmapped_key(&mut self, _key: &str) {}
 
     /// Gets a context that a JSON-LD document refers to, if its place is allowed. It is asked for once for each document.

@@ -16,7 +16,7 @@
 //! xml, rdf_xml   XML with its encodings, entities and namespaces; and the grammar of RDF/XML on top of it
 //! xml_results    the answers of `SERVICE` endpoints in XML, whose terms are left to the caller to check
 //! dump_marks     the first and last lines of hexad's own dumps, without which they are refused
-//! json_ld        a subset of JSON-LD, in pieces; `places` limits where its contexts come from
+//! json_ld        JSON-LD 1.1, in pieces; `places` limits where its contexts come from
 //! file_version   tells whether a file has changed while it was read
 //! foreign        names the formats that cannot be read
 //! holes          refuses the zero bytes of an unfinished download

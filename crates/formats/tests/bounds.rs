@@ -155,7 +155,23 @@ fn json_ld_takes_no_more_than_it_asks_for_however_it_expands() {
     let list = |count, item: &str| vec![item; count].join(",");
     let terms = |count| numbered(count, |n| format!(r#""t{n}":"e:{n}","#));
     let nest = |open: &str, middle: &str, close: &str| open.repeat(40) + middle + &close.repeat(40);
-    let documents: [&dyn Fn(usize) -> String; 16] = [
+    let documents: [&dyn Fn(usize) -> String; 20] = [
+        &|n| {
+            let context = format!(
+                r#"{{"@context":{{"T":{{"@id":"e:T","@context":{{{}"q":"e:q"}}}}}},"e:p":"#,
+                terms(n)
+            );
+            context + &nest(r#"{"@type":"T","e:p":"#, "1", "}") + "}"
+        },
+        &|n| {
+            let context = r#"{"e:p":{"@container":["@graph","@index"],"@index":"e:i"}}"#;
+            format!(r#"{{"@context":{context},"e:p":{{{}"{long}":[{}]}}}}"#, terms(n), list(n, "{}"))
+        },
+        &|n| {
+            let context = format!(r#"{{"@vocab":"e:{long}","p":{{"@container":"@type"}}}}"#);
+            format!(r#"{{"@context":{context},"p":{{"T":[{}]}}}}"#, list(n, r#""e:o""#))
+        },
+        &|n| format!(r#"{{"@nest":[{}]}}"#, list(n, r#"{"@type":"e:T","@included":{},"e:p":[[[]]]}"#)),
         &|n| format!(r#"{{"e:p":{{"@type":"@json","@value":"{}"}}}}"#, "\\u0001".repeat(10 * n)),
         &|n| format!(r#"{{"@id":"_:{}","e:p":1}}"#, "é".repeat(10 * n)),
         &|n| format!(r#"{{"@context":{{"@vocab":"e:{long}"}},{}"p":1}}"#, terms(n)),

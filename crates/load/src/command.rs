@@ -10,7 +10,7 @@ use hexad_tables::Quotes;
 use oxrdf::NamedNode;
 
 use crate::cluster::{Cluster, Connection};
-use crate::input::contexts::parse_place;
+use crate::input::contexts::{parse_copy, parse_place};
 use crate::input::source::{Expected, Folder, NEEDS_MAPPING, Source, Syntax, parse_syntax};
 use crate::input::tables::read_mapping;
 use crate::load::{Failure, Inputs, Report, StagedReport};
@@ -75,6 +75,9 @@ pub struct LoadArgs {
     /// A URL or a folder below which JSON-LD contexts may be fetched; it may be repeated [default: nowhere]
     #[arg(long, value_name = "PLACE", value_parser = parse_place)]
     contexts_from: Vec<reqwest::Url>,
+    /// Read the JSON-LD context that has this URL from a file; it may be repeated
+    #[arg(long, value_name = "URL=FILE", value_parser = parse_copy)]
+    context: Vec<(reqwest::Url, PathBuf)>,
     /// What relative IRIs are resolved against [default: each file's own URL]
     #[arg(long, value_name = "IRI")]
     base: Option<String>,
@@ -141,6 +144,7 @@ pub async fn load(connection: Connection, mut args: LoadArgs) -> ExitCode {
         refuses_shrinking: args.replace && !args.allow_shrink,
         is_lenient: args.lenient,
         context_places: args.contexts_from,
+        context_copies: args.context,
         ..args.resources.settings()
     };
     let sources =

@@ -44,6 +44,8 @@ pub(crate) struct Settings {
     pub is_lenient: bool,
     /// Where JSON-LD contexts may be fetched from.
     pub context_places: Vec<reqwest::Url>,
+    /// The contexts that are read from files instead.
+    pub context_copies: Vec<(reqwest::Url, PathBuf)>,
     /// What makes triples of the inputs, if they are tables.
     pub mapping: Option<Mapping>,
     pub quotes: Quotes,
@@ -66,6 +68,7 @@ impl Settings {
             has_one_graph: false,
             is_lenient: false,
             context_places: Vec::new(),
+            context_copies: Vec::new(),
             mapping: None,
             quotes: Quotes::Enclose,
             origin: Origin::Documents,

@@ -2,6 +2,8 @@
 //!
 //! There is one table of terms, which is changed in place. Each change is logged, and undone when the walk leaves the
 //! [scope](ActiveContext::scope) that made it. So applying a context costs its own size, and never that of the table.
+//! A null context begins a new *generation*, which hides the terms of the others. And a context that does not propagate
+//! leaves a [`Mark`], to which [`ActiveContext::restore`] goes back by more such changes.
 
 use std::collections::HashMap;
 use std::fmt::Display;
@@ -10,8 +12,8 @@ use std::rc::Rc;
 use hexad_model::{Error, Result, resolve_iri};
 use oxiri::Iri;
 
-use super::definition::{Definer, Meaning, ScopedContext, Term};
-use super::json::{Json, Members};
+use super::definition::{Definer, ScopedContext, Term};
+use super::json::{Json, Members, position_of};
 use super::pieces::Lines;
 use crate::meter::Meter;
 
@@ -21,8 +23,8 @@ const REMOTE_DEPTH_MAX: usize = 8;
 /// A place in the table and one in the log, which may be half empty and being moved.
 const SLOT_BYTES: usize = 256;
 /// What a definition or an IRI takes besides its text.
-const ALLOCATION_BYTES: usize = 160;
-/// Resolving an IRI, or escaping the label of a blank node, takes this many copies for a moment.
+const ALLOCATION_BYTES: usize = 192;
+/// Resolving an IRI takes this many copies for a moment.
 const COPIES_OF_IRI: usize = 8;
 /// A look-up or a small allocation takes about as long as copying this much.
 const STEP_WORK_BYTES: usize = 8;
@@ -74,25 +76,30 @@ pub(super) struct Origin<'a> {
     pub url: &'a Base,
     /// How many remote contexts lead to it.
     pub remote_depth: usize,
-    /// Whether no other context is in force. Only then may it add, change or remove aliases of keywords.
-    pub is_outermost: bool,
-    /// Whether it is a term's own context, which may redefine protected terms.
-    pub is_scoped: bool,
+    /// Whether it may redefine protected terms, as a property's own context may.
+    pub overrides: bool,
+    /// Whether it also holds in the nodes further in, unless it says otherwise.
+    pub propagates: bool,
     /// Whether it is met for the first time, so that the contexts of its terms have not been checked.
     pub is_new: bool,
 }
 
 /// All of the active context but its terms.
-#[derive(Clone, Default, PartialEq, Eq)]
+#[derive(Clone, Default)]
 struct Defaults {
     base: Base,
-    /// The specification ignores the `@base` of a remote context, and some processors do not.
-    is_base_disputed: bool,
-    /// Whether the base was written as a relative IRI. Processors disagree on another that is relative to it.
-    is_base_relative: bool,
     vocabulary: Option<Rc<str>>,
     language: Option<Rc<str>>,
-    has_context: bool,
+    generation: usize,
+    protected_terms: usize,
+    /// What holds in the nodes further in, if that is not this context.
+    previous: Option<Rc<Mark>>,
+}
+
+/// An earlier state of the active context, in a scope that is still open.
+pub(super) struct Mark {
+    defaults: Defaults,
+    log_length: usize,
 }
 
 /// The state of reading one piece.
@@ -107,8 +114,10 @@ pub(super) struct ActiveContext<'a, 'm> {
     undo_log: Vec<(Rc<str>, Option<Rc<Term>>)>,
     /// The greatest length that the log has had. Neither it nor the table ever shrinks.
     slots: usize,
-    /// The memory of the definitions and IRIs that the open scopes have made.
+    generations: usize,
+    /// The memory of the definitions and IRIs that the open scopes have made, and of what outlasts them.
     held_bytes: usize,
+    kept_bytes: usize,
 }
 
 impl<'a, 'm> ActiveContext<'a, 'm> {
@@ -123,13 +132,15 @@ impl<'a, 'm> ActiveContext<'a, 'm> {
             terms: HashMap::new(),
             undo_log: Vec::new(),
             slots: 0,
+            generations: 0,
             held_bytes: 0,
+            kept_bytes: 0,
         }
     }
 
     /// Gives its memory back, and tells about how large the contexts of the piece were.
     pub fn finish(self) -> usize {
-        self.meter.release(self.held_bytes + self.slots * SLOT_BYTES);
+        self.meter.release(self.held_bytes + self.kept_bytes + self.slots * SLOT_BYTES);
         self.slots * ALLOCATION_BYTES
     }
 
@@ -138,42 +149,72 @@ impl<'a, 'm> ActiveContext<'a, 'm> {
         self.lines.error(problem)
     }
 
-    /// The error for a feature of JSON-LD that is outside the subset.
-    pub fn unsupported(&self, feature: impl Display) -> Error {
-        self.lines.error(format_args!(
-            "hexad does not read JSON-LD with {feature}; expand or flatten the document first, or convert it to N-Quads"
-        ))
-    }
-
     /// Fails if `key` stands for something that RDF 1.1 has no place for, so that no conversion would help.
     pub fn refuse_rdf_1_2(&self, key: &str) -> Result<()> {
         match key {
-            "@annotation" | "@direction" | "@reifies" | "@triple" => {
-                Err(self.invalid(hexad_model::rdf_1_2::refusal(key)))
-            }
+            "@annotation" | "@reifies" | "@triple" => Err(self.invalid(hexad_model::rdf_1_2::refusal(key))),
             _ => Ok(()),
         }
     }
 
-    /// Notes the state, for [`Self::leave`].
-    pub fn scope(&self) -> Scope {
-        Scope {
-            defaults: self.defaults.clone(),
-            log_length: self.undo_log.len(),
-            held_bytes: self.held_bytes,
+    /// Checks the value of a `@direction`, which RDF 1.1 does not keep.
+    pub fn check_direction(&mut self, direction: &Json) -> Result<()> {
+        match direction {
+            Json::Null => {}
+            Json::String(text) if matches!(&**text, "ltr" | "rtl") => {
+                self.meter.note_unmapped_key("@direction")
+            }
+            _ => return Err(self.invalid("a @direction must be ltr or rtl")),
         }
+        Ok(())
     }
 
-    /// Undoes the contexts that were applied in a scope. The IRIs that were expanded in it must be dropped too.
-    pub fn leave(&mut self, scope: Scope) {
-        for (name, previous) in self.undo_log.drain(scope.log_length..).rev() {
+    /// Notes the state, for [`Self::restore`].
+    pub fn mark(&self) -> Mark {
+        Mark { defaults: self.defaults.clone(), log_length: self.undo_log.len() }
+    }
+
+    /// Notes the state, for [`Self::leave`].
+    pub fn scope(&self) -> Scope {
+        Scope { mark: self.mark(), held_bytes: self.held_bytes }
+    }
+
+    /// Undoes the contexts that were applied in a scope. The IRIs that were expanded in it must be dropped too, or [kept](Self::keep).
+    pub fn leave(&mut self, Scope { mark, held_bytes }: Scope) {
+        for (name, previous) in self.undo_log.drain(mark.log_length..).rev() {
             match previous {
                 Some(previous) => self.terms.insert(name, previous),
                 None => self.terms.remove(&name),
             };
         }
-        self.defaults = scope.defaults;
-        self.meter.release(std::mem::replace(&mut self.held_bytes, scope.held_bytes) - scope.held_bytes);
+        self.defaults = mark.defaults;
+        self.meter.release(std::mem::replace(&mut self.held_bytes, held_bytes) - held_bytes);
+    }
+
+    /// Is as it was at `mark`, until the scope is left.
+    pub fn restore(&mut self, mark: &Mark) -> Result<()> {
+        for position in (mark.log_length..self.undo_log.len()).rev() {
+            let (name, earlier) = self.undo_log[position].clone();
+            self.take_term(&name)?;
+            self.terms.extend(earlier.map(|term| (name, term)));
+        }
+        self.defaults = mark.defaults.clone();
+        Ok(())
+    }
+
+    /// Drops the contexts that do not propagate, until the scope is left.
+    pub fn revert(&mut self) -> Result<()> {
+        self.defaults.previous.clone().map_or(Ok(()), |previous| self.restore(&previous))
+    }
+
+    pub fn can_revert(&self) -> bool {
+        self.defaults.previous.is_some()
+    }
+
+    /// Counts memory that is in use until the piece ends.
+    pub fn keep(&mut self, bytes: usize) -> Result<()> {
+        self.kept_bytes += bytes;
+        self.meter.hold(bytes)
     }
 
     /// Counts memory that is in use until its scope is left.
@@ -202,105 +243,84 @@ impl<'a, 'm> ActiveContext<'a, 'm> {
     /// The definition of a term that is being used.
     pub fn term(&mut self, name: &str) -> Result<Option<Rc<Term>>> {
         self.meter.work(STEP_WORK_BYTES + name.len())?;
-        match self.terms.get(name) {
-            Some(term) if term.is_disputed => Err(self.unsupported(format_args!(
-                "a property whose own context gives {name:.200} another meaning when it is applied twice"
-            ))),
-            term => Ok(term.cloned()),
-        }
+        Ok(self.terms.get(name).filter(|term| term.generation == self.defaults.generation).cloned())
     }
 
-    /// Whether `text` is this keyword, or an alias of it.
-    pub fn stands_for(&self, text: &str, keyword: &str) -> bool {
-        text == keyword || self.terms.get(text).is_some_and(|term| term.keyword() == Some(keyword))
+    /// The keyword that `text` is, or is an alias of.
+    pub fn keyword_of(&mut self, text: &str) -> Result<Option<&'static str>> {
+        Ok(keyword(text).or(self.term(text)?.and_then(|term| term.keyword())))
     }
 
-    /// Removes a term until its scope is left, and gives the definition that it had. [`Self::set_term`] must follow.
+    /// Removes a term until its scope is left, and gives the definition that it had.
     pub fn take_term(&mut self, name: &Rc<str>) -> Result<Option<Rc<Term>>> {
         if self.undo_log.len() == self.slots {
             self.slots += 1;
             self.meter.hold(SLOT_BYTES)?;
         }
-        self.meter.work(name.len())?;
+        self.meter.work(STEP_WORK_BYTES + name.len())?;
         let previous = self.terms.remove(name);
         self.undo_log.push((name.clone(), previous.clone()));
+        let previous = previous.filter(|term| term.generation == self.defaults.generation);
+        if previous.as_ref().is_some_and(|term| term.is_protected) {
+            // While a state is being restored, the count is not that of the table.
+            self.defaults.protected_terms = self.defaults.protected_terms.saturating_sub(1);
+        }
         Ok(previous)
     }
 
     /// Defines a term that has been taken.
     pub fn set_term(&mut self, name: &Rc<str>, term: Term) -> Result<()> {
         self.make_room(0)?;
-        self.terms.insert(name.clone(), Rc::new(term));
+        self.defaults.protected_terms += usize::from(term.is_protected);
+        self.terms.insert(name.clone(), Rc::new(Term { generation: self.defaults.generation, ..term }));
         Ok(())
     }
 
     /// Applies the `@context` of a node.
     pub fn apply_embedded(&mut self, context: &Json) -> Result<()> {
-        let url = self.document_url.clone();
-        let is_outermost = !std::mem::replace(&mut self.defaults.has_context, true);
-        self.apply(
-            context,
-            Origin { url: &url, remote_depth: 0, is_outermost, is_scoped: false, is_new: true },
-        )
+        let url = &self.document_url.clone();
+        self.apply(context, Origin { url, remote_depth: 0, overrides: false, propagates: true, is_new: true })
     }
 
-    /// Applies a term's own context.
-    pub fn apply_scoped(&mut self, ScopedContext { json, url, is_remote }: &ScopedContext) -> Result<()> {
-        self.apply(
-            json,
-            Origin {
-                url,
-                remote_depth: usize::from(*is_remote),
-                is_outermost: false,
-                is_scoped: true,
-                is_new: false,
-            },
-        )
+    /// Applies the context of a term that is used as a property, if it has one.
+    pub fn apply_property(&mut self, term: Option<&Term>) -> Result<()> {
+        self.apply_scoped(term, true)
     }
 
-    /// The specification applies a property's context to an object once. The usual processors apply it at the key, and
-    /// then what it has made of the property's context at the object. This is called after the first of those, and
-    /// marks all that the second would change, so that using it is an error.
-    pub fn dispute_second_application(&mut self, second: &ScopedContext) -> Result<()> {
-        let scope = self.scope();
-        self.apply_scoped(second)?;
-        let defaults = self.defaults.clone();
-        let names = self.undo_log[scope.log_length..].iter().map(|(name, _)| name);
-        let changes: Vec<_> = names.map(|name| (name.clone(), self.terms[name].clone())).collect();
-        self.leave(scope);
-        if (&defaults.vocabulary, &defaults.language) != (&self.defaults.vocabulary, &self.defaults.language)
-        {
-            return Err(self.unsupported(
-                "a property whose own context gives another @vocab or @language when it is applied twice",
-            ));
-        }
-        self.defaults.is_base_disputed |= defaults.is_base_disputed || defaults.base != self.defaults.base;
-        for (name, changed) in changes {
-            let is_same = match self.terms.get(&name) {
-                Some(term) => term.is_same_as(&changed, self.meter)?,
-                None => false,
-            };
-            if !is_same {
-                // An alias stays one, since inner contexts cannot change those.
-                let meaning = Meaning { iri: changed.keyword().map(Rc::from), ..Meaning::default() };
-                self.take_term(&name)?;
-                self.set_term(&name, Term { is_disputed: true, meaning, ..Term::default() })?;
-            }
-        }
-        Ok(())
+    /// Applies the context of a term that is used as a type, if it has one.
+    pub fn apply_type(&mut self, term: Option<&Term>) -> Result<()> {
+        self.apply_scoped(term, false)
+    }
+
+    fn apply_scoped(&mut self, term: Option<&Term>, is_property: bool) -> Result<()> {
+        let Some(ScopedContext { json, url }) = term.and_then(|term| term.context.as_ref()) else {
+            return Ok(());
+        };
+        let (overrides, propagates) = (is_property, is_property);
+        self.apply(json, Origin { url, remote_depth: 0, overrides, propagates, is_new: false })
     }
 
     /// Tries out the contexts of the terms that `members` has defined, since a bad one is an error even if it is never used.
     fn check_scoped_contexts(&mut self, members: &Members, origin: Origin<'_>) -> Result<()> {
-        for context in members.iter().filter_map(|(_, definition)| definition.get("@context")) {
+        let terms = members.iter().filter(|(name, _)| !has_form_of_keyword(name));
+        for context in terms.filter_map(|(_, definition)| definition.get("@context")) {
             let scope = self.scope();
-            self.apply(context, Origin { is_outermost: false, is_scoped: true, ..origin })?;
+            self.apply(context, Origin { overrides: true, propagates: true, ..origin })?;
             self.leave(scope);
         }
         Ok(())
     }
 
-    fn apply(&mut self, contexts: &Json, origin: Origin<'_>) -> Result<()> {
+    fn apply(&mut self, contexts: &Json, mut origin: Origin<'_>) -> Result<()> {
+        // The specification passes over it in an array, where the usual processors follow the first context's.
+        if let Some(Json::Boolean(propagates)) = contexts.items().first().and_then(|it| it.get("@propagate"))
+        {
+            origin.propagates = *propagates;
+        }
+        if !origin.propagates && self.defaults.previous.is_none() {
+            self.hold(ALLOCATION_BYTES)?;
+            self.defaults.previous = Some(Rc::new(self.mark()));
+        }
         for context in contexts.items() {
             self.meter.work(STEP_WORK_BYTES)?;
             match context {
@@ -317,11 +337,47 @@ impl<'a, 'm> ActiveContext<'a, 'm> {
                         Origin { url: &url, remote_depth: origin.remote_depth + 1, ..origin },
                     )?;
                 }
-                Json::Null => return Err(self.unsupported("a context that is null")),
-                _ => return Err(self.invalid("a context must be an object or a URL")),
+                Json::Null if self.defaults.protected_terms > 0 && !origin.overrides => {
+                    return Err(self.invalid("a null context would remove protected terms"));
+                }
+                Json::Null => {
+                    self.generations += 1;
+                    self.defaults = Defaults {
+                        base: self.document_url.clone(),
+                        generation: self.generations,
+                        previous: self.defaults.previous.take().filter(|_| !origin.propagates),
+                        ..Defaults::default()
+                    };
+                }
+                _ => return Err(self.invalid("a context must be an object, a URL or null")),
             }
         }
         Ok(())
+    }
+
+    /// The `members` of a context, with those of the one that it imports wherever it has none of its own.
+    fn with_imported(
+        &mut self,
+        members: &Members,
+        import: &Json,
+        url: &Base,
+    ) -> Result<Vec<(Rc<str>, Json)>> {
+        let Json::String(import) = import else { return Err(self.invalid("an @import must be a URL")) };
+        let imported = match self.fetch(import, url)?.0 {
+            Json::Object(imported) if position_of(&imported, "@import").is_none() => imported,
+            _ => {
+                return Err(
+                    self.invalid("an imported context must be one object, without an @import of its own")
+                );
+            }
+        };
+        let count = members.len() + imported.len();
+        self.hold(2 * count * size_of::<(Rc<str>, Json)>())?;
+        self.meter.work(count * STEP_WORK_BYTES)?;
+        let mut merged = [members, &imported].concat();
+        merged.sort_by(|one, other| one.0.cmp(&other.0));
+        merged.dedup_by(|later, earlier| later.0 == earlier.0);
+        Ok(merged)
     }
 
     fn fetch(&mut self, reference: &str, base: &Base) -> Result<(Json, Base)> {
@@ -352,16 +408,20 @@ impl<'a, 'm> ActiveContext<'a, 'm> {
     }
 
     fn apply_object(&mut self, members: &Members, origin: Origin<'_>) -> Result<()> {
-        let mut is_protected = false;
+        let import =
+            position_of(members, "@import").map(|at| self.with_imported(members, &members[at].1, origin.url));
+        let (merged, mut is_protected) = (import.transpose()?, false);
+        let members = merged.as_deref().unwrap_or(members);
         // The keys are sorted, so the base is set before the vocabulary that may be relative to it.
-        for (key, value) in members.iter().filter(|(key, _)| key.starts_with('@')) {
+        for (key, value) in members.iter().filter(|(key, _)| has_form_of_keyword(key)) {
+            self.meter.work(STEP_WORK_BYTES + key.len())?;
             match (&**key, value) {
                 ("@version", Json::Number(version)) if &**version == "1.1" => {}
                 ("@protected", Json::Boolean(value)) => is_protected = *value,
-                ("@base", Json::Null | Json::String(_)) if origin.remote_depth > 0 => {
-                    self.defaults.is_base_disputed = true;
-                }
-                ("@base", Json::Null) => (self.defaults.base, self.defaults.is_base_disputed) = (None, false),
+                ("@propagate", Json::Boolean(_)) | ("@import", _) => {}
+                // Only a document may say what its own IRIs are relative to.
+                ("@base", _) if origin.remote_depth > 0 => {}
+                ("@base", Json::Null) => self.defaults.base = None,
                 ("@base", Json::String(base)) => self.set_base(base)?,
                 ("@vocab", Json::Null) => self.defaults.vocabulary = None,
                 ("@vocab", Json::String(vocabulary)) => self.set_vocabulary(vocabulary)?,
@@ -369,18 +429,13 @@ impl<'a, 'm> ActiveContext<'a, 'm> {
                 ("@language", Json::String(language)) => {
                     self.defaults.language = Some(self.lower_case(language)?)
                 }
-                ("@version" | "@protected" | "@base" | "@vocab" | "@language", _) => {
-                    return Err(
-                        self.invalid(format_args!("the {key} of a context has a value that it cannot have"))
-                    );
+                ("@direction", _) => self.check_direction(value)?,
+                ("@type", Json::Object(entries)) if is_definition_of_type(entries) => {}
+                _ if keyword(key).is_some() => {
+                    return Err(self.invalid(format_args!("a context cannot have this {key}")));
                 }
-                _ => {
-                    self.refuse_rdf_1_2(key)?;
-                    // The specification ignores what only looks like a keyword.
-                    if keyword(key).is_some() || !has_form_of_keyword(key) {
-                        return Err(self.unsupported(format_args!("{key:.200} in a context")));
-                    }
-                }
+                // The specification ignores what only looks like a keyword.
+                _ => self.refuse_rdf_1_2(key)?,
             }
         }
         Definer::define_all(self, members, origin, is_protected)?;
@@ -392,20 +447,18 @@ impl<'a, 'm> ActiveContext<'a, 'm> {
     }
 
     fn set_base(&mut self, reference: &Rc<str>) -> Result<()> {
-        let is_relative = !has_scheme(reference);
-        let base = if is_relative { self.resolve(reference)? } else { reference.clone() };
+        let base = if has_scheme(reference) { reference.clone() } else { self.resolve(reference)? };
+        if !has_scheme(&base) {
+            return Err(self.invalid(format_args!("the @base {base:.200} is not an absolute IRI")));
+        }
         self.make_room(base.len())?;
-        let base = Iri::parse(base.to_string()).map_err(|error| {
-            self.invalid(format_args!("the @base {base:.200} is not an absolute IRI: {error}"))
-        })?;
-        self.defaults.base = Some(Rc::new(base));
-        self.defaults.is_base_disputed = is_relative && self.defaults.is_base_relative;
-        self.defaults.is_base_relative = is_relative;
+        // Under one that is invalid, each relative IRI is invalid where it is used.
+        self.defaults.base = Iri::parse(base.to_string()).ok().map(Rc::new);
         Ok(())
     }
 
     fn set_vocabulary(&mut self, written: &Rc<str>) -> Result<()> {
-        let vocabulary = self.expand(written, RelativeTo::VocabularyOrBase)?.filter(|iri| has_scheme(iri));
+        let vocabulary = self.expand(written, RelativeTo::VocabularyOrBase)?.filter(|iri| is_node(iri));
         let Some(vocabulary) = vocabulary else {
             return Err(self.invalid(format_args!("the @vocab {written:.200} is not an absolute IRI")));
         };
@@ -457,11 +510,6 @@ impl<'a, 'm> ActiveContext<'a, 'm> {
 
     /// A reference that cannot be resolved stays as it is, and is found to be invalid where it is used.
     fn resolve(&mut self, reference: &Rc<str>) -> Result<Rc<str>> {
-        if self.defaults.is_base_disputed {
-            return Err(self.unsupported(format_args!(
-                "a relative IRI, {reference:.200}, under a @base that is in a remote context, or relative and applied more than once"
-            )));
-        }
         let Some(base) = self.defaults.base.clone() else { return Ok(reference.clone()) };
         self.make_room(base.len() + reference.len())?;
         Ok(resolve_iri(&base, reference).map_or_else(|_| reference.clone(), |iri| iri.as_str().into()))
@@ -471,9 +519,23 @@ impl<'a, 'm> ActiveContext<'a, 'm> {
 /// What [`ActiveContext::leave`] goes back to.
 #[must_use]
 pub(super) struct Scope {
-    defaults: Defaults,
-    log_length: usize,
+    mark: Mark,
     held_bytes: usize,
+}
+
+/// Whether these are all that a context may say of `@type` itself. None of it matters for RDF.
+fn is_definition_of_type(entries: &Members) -> bool {
+    !entries.is_empty()
+        && entries.iter().all(|(key, value)| match (&**key, value) {
+            ("@container", Json::String(container)) => &**container == "@set",
+            ("@protected", Json::Boolean(_)) => true,
+            _ => false,
+        })
+}
+
+/// Whether `text` begins as an absolute IRI or the identifier of a blank node does.
+pub(super) fn is_node(text: &str) -> bool {
+    has_scheme(text) || text.starts_with("_:")
 }
 
 /// `text`, if it is one of JSON-LD's keywords.
@@ -481,7 +543,7 @@ pub(super) fn keyword(text: &str) -> Option<&'static str> {
     text.starts_with('@').then(|| KEYWORDS.into_iter().find(|&keyword| keyword == text))?
 }
 
-fn has_form_of_keyword(text: &str) -> bool {
+pub(super) fn has_form_of_keyword(text: &str) -> bool {
     text.strip_prefix('@')
         .is_some_and(|name| !name.is_empty() && name.bytes().all(|it| it.is_ascii_alphabetic()))
 }

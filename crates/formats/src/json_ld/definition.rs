@@ -4,25 +4,39 @@ use std::rc::Rc;
 
 use hexad_model::{Error, Result};
 
-use super::context::{ActiveContext, Base, Origin, RelativeTo, has_scheme, keyword, prefix_of};
+use super::context::{
+    ActiveContext, Base, Origin, RelativeTo, has_form_of_keyword, has_scheme, is_node, keyword, prefix_of,
+};
 use super::json::{Json, Members, position_of};
 use crate::meter::Meter;
 
 /// A term that is defined by another waits for that one on the stack.
 const DEFINITION_DEPTH_MAX: usize = 32;
-const DEFINITION_KEYS: [&str; 8] =
-    ["@container", "@context", "@id", "@language", "@prefix", "@protected", "@reverse", "@type"];
+const DEFINITION_KEYS: [&str; 11] = [
+    "@container",
+    "@context",
+    "@direction",
+    "@id",
+    "@index",
+    "@language",
+    "@nest",
+    "@prefix",
+    "@protected",
+    "@reverse",
+    "@type",
+];
+const CONTAINERS: [&str; 7] = ["@graph", "@id", "@index", "@language", "@list", "@set", "@type"];
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Term {
     pub meaning: Meaning,
     pub context: Option<ScopedContext>,
     pub is_protected: bool,
-    /// Processors disagree on what it means here, so it may not be used.
-    pub is_disputed: bool,
+    /// That of the active context in which it was defined.
+    pub generation: usize,
 }
 
-#[derive(Default, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub(super) struct Meaning {
     /// An IRI or a keyword, or `None` for a term that is mapped to null.
     pub iri: Option<Rc<str>>,
@@ -30,35 +44,71 @@ pub(super) struct Meaning {
     pub is_reverse: bool,
     pub coercion: Coercion,
     pub container: Container,
+    /// The property that the keys of its index map are values of.
+    pub index: Option<Rc<str>>,
+    /// These matter only when a protected term is defined again.
+    nest: Option<Rc<str>>,
+    direction: Option<Json>,
 }
 
-/// What a term makes of the strings that are its values.
+/// What a term makes of its values.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub(super) enum Coercion {
-    /// They have the default language.
+    /// Strings have the default language.
     #[default]
     None,
     Language(Option<Rc<str>>),
     Datatype(Rc<str>),
     Identifier(RelativeTo),
+    Json,
 }
 
+/// Some of the [`CONTAINERS`], with a bit for each.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum Container {
-    /// Also a term without a container, which means the same in RDF.
-    #[default]
-    Set,
-    List,
-    Language,
+pub(super) struct Container(u8);
+
+impl Container {
+    pub const GRAPH: Self = Self(1);
+    pub const ID: Self = Self(1 << 1);
+    pub const INDEX: Self = Self(1 << 2);
+    pub const LANGUAGE: Self = Self(1 << 3);
+    pub const LIST: Self = Self(1 << 4);
+    const SET: Self = Self(1 << 5);
+    pub const TYPE: Self = Self(1 << 6);
+
+    pub fn has(self, kind: Self) -> bool {
+        self.0 & kind.0 != 0
+    }
+
+    /// Whether an object under such a term maps indexes, identifiers or types to its values.
+    pub fn is_map(self) -> bool {
+        self.has(Self(Self::INDEX.0 | Self::ID.0 | Self::TYPE.0))
+    }
+
+    /// `None` unless the specification allows the combination.
+    fn of(json: &Json) -> Option<Self> {
+        let bit = |kind: &Json| match kind {
+            Json::String(kind) => {
+                CONTAINERS.iter().position(|it| *it == &**kind).map(|position| 1 << position)
+            }
+            _ => None,
+        };
+        let all = json.items().iter().try_fold(0u8, |all, kind| Some(all | bit(kind)?))?;
+        let is_allowed = match all & !Self::SET.0 {
+            rest if rest == Self::LIST.0 => all == rest,
+            rest if rest == Self::GRAPH.0 | Self::ID.0 || rest == Self::GRAPH.0 | Self::INDEX.0 => true,
+            rest => rest.count_ones() <= 1,
+        };
+        is_allowed.then_some(Self(all))
+    }
 }
 
 /// A term's own context.
 #[derive(Clone)]
 pub(super) struct ScopedContext {
     pub json: Json,
-    /// The document that it is written in, and whether that is a remote context.
+    /// The document that it is written in.
     pub url: Base,
-    pub is_remote: bool,
 }
 
 impl Term {
@@ -100,7 +150,7 @@ pub(super) struct Definer<'d, 'a, 'm> {
 }
 
 impl<'d, 'a, 'm> Definer<'d, 'a, 'm> {
-    /// Defines the members of a context whose keys do not begin with `@`.
+    /// Defines the members of a context whose keys do not look like keywords, and `@type`, which may be protected.
     pub fn define_all(
         active: &'d mut ActiveContext<'a, 'm>,
         members: &'d Members,
@@ -114,7 +164,9 @@ impl<'d, 'a, 'm> Definer<'d, 'a, 'm> {
 
     /// Defines `name` if it is a term of this context, and has not been defined yet.
     fn define(&mut self, name: &str) -> Result<()> {
-        let Some(index) = position_of(self.members, name).filter(|_| !name.starts_with('@')) else {
+        let Some(index) =
+            position_of(self.members, name).filter(|_| name == "@type" || !has_form_of_keyword(name))
+        else {
             return Ok(());
         };
         match self.progress[index] {
@@ -129,15 +181,11 @@ impl<'d, 'a, 'm> Definer<'d, 'a, 'm> {
         let name = &self.members[index].0;
         (self.progress[index], self.depth) = (Progress::Begun, self.depth + 1);
         let previous = self.active.take_term(name)?;
-        let mut term = self.term(index)?;
+        let term = self.term(index)?;
         (self.progress[index], self.depth) = (Progress::Defined, self.depth - 1);
 
-        if !self.origin.is_outermost && term.keyword() != previous.as_deref().and_then(Term::keyword) {
-            return Err(self.active.unsupported(format_args!(
-                "an inner context that adds, changes or removes an alias of a keyword, as with {name:.200}"
-            )));
-        }
-        if let Some(previous) = previous.filter(|previous| previous.is_protected && !self.origin.is_scoped) {
+        let Some(mut term) = term.or_else(|| previous.as_deref().cloned()) else { return Ok(()) };
+        if let Some(previous) = previous.filter(|previous| previous.is_protected && !self.origin.overrides) {
             if !term.is_same_as(&previous, self.active.meter)? {
                 return Err(self.invalid(name, "is protected, and cannot be given another meaning"));
             }
@@ -150,16 +198,15 @@ impl<'d, 'a, 'm> Definer<'d, 'a, 'm> {
         self.active.invalid(format_args!("the term {name:.200} {problem}"))
     }
 
-    fn term(&mut self, index: usize) -> Result<Term> {
+    /// `None` for one that stands for what only looks like a keyword, which the specification ignores.
+    fn term(&mut self, index: usize) -> Result<Option<Term>> {
         let (name, definition) = &self.members[index];
         let id = match definition {
             Json::Null | Json::String(_) if !name.is_empty() => Some(definition),
             Json::Object(members) if !name.is_empty() => {
                 if let Some((key, _)) = members.iter().find(|(key, _)| !DEFINITION_KEYS.contains(&&**key)) {
                     self.active.refuse_rdf_1_2(key)?;
-                    return Err(self
-                        .active
-                        .unsupported(format_args!("{key:.200} in the definition of {name:.200}")));
+                    return Err(self.invalid(name, &format!("cannot have {key:.200} in its definition")));
                 }
                 definition.get("@id")
             }
@@ -171,8 +218,12 @@ impl<'d, 'a, 'm> Definer<'d, 'a, 'm> {
         };
         let reverse = definition.get("@reverse");
         let iri = match (id, reverse) {
-            (None, Some(Json::String(text))) => Some(self.iri(name, text)?),
+            (None, Some(Json::String(text))) if has_form_of_keyword(text) => return Ok(None),
+            (None, Some(Json::String(text))) => Some(self.node(name, text)?),
             (Some(Json::Null), None) => None,
+            (Some(Json::String(text)), None) if has_form_of_keyword(text) && keyword(text).is_none() => {
+                return Ok(None);
+            }
             (Some(Json::String(text)), None) if text != name => Some(self.mapping(index, text)?),
             (Some(Json::String(_)) | None, None) => Some(self.implied_mapping(name)?),
             _ => return Err(self.invalid(name, "needs one string as its @id or its @reverse")),
@@ -182,9 +233,9 @@ impl<'d, 'a, 'm> Definer<'d, 'a, 'm> {
         let is_prefix = match (definition.get("@prefix"), definition) {
             (Some(Json::Boolean(is_prefix)), _) if is_word && !(is_keyword && *is_prefix) => *is_prefix,
             (Some(_), _) => return Err(self.invalid(name, "cannot have this @prefix")),
-            (None, Json::String(text)) if is_word && text != name => {
-                iri.as_ref().is_some_and(|iri| iri.ends_with([':', '/', '?', '#', '[', ']', '@']))
-            }
+            (None, Json::String(text)) if is_word && text != name => iri.as_ref().is_some_and(|iri| {
+                iri.ends_with([':', '/', '?', '#', '[', ']', '@']) || iri.starts_with("_:")
+            }),
             (None, _) => false,
         };
         let is_protected = match definition.get("@protected") {
@@ -192,24 +243,46 @@ impl<'d, 'a, 'm> Definer<'d, 'a, 'm> {
             Some(_) => return Err(self.invalid(name, "needs true or false as its @protected")),
             None => self.protects_all,
         };
-        let (coercion, container) = (self.coercion(name, definition)?, self.container(name, definition)?);
-        let context = definition.get("@context").map(|json| ScopedContext {
-            json: json.clone(),
-            url: self.origin.url.clone(),
-            is_remote: self.origin.remote_depth > 0,
-        });
-        if is_keyword && (context.is_some() || container != Container::Set) {
-            return Err(self.active.unsupported(format_args!(
-                "a context or a container for an alias of a keyword, as for {name:.200}"
-            )));
-        }
-        if reverse.is_some() && (container != Container::Set || is_prefix) {
-            return Err(
-                self.invalid(name, "is reversed, so it can be neither a prefix, a list nor a language map")
-            );
-        }
-        let meaning = Meaning { iri, is_prefix, is_reverse: reverse.is_some(), coercion, container };
-        Ok(Term { meaning, context, is_protected, is_disputed: false })
+        let container = match definition.get("@container") {
+            None | Some(Json::Null) => Some(Container::default()),
+            Some(kinds) => Container::of(kinds),
+        };
+        let may_be_reversed =
+            |container: &Container| container.0 & !(Container::SET.0 | Container::INDEX.0) == 0;
+        let container = container.filter(|it| reverse.is_none() || may_be_reversed(it));
+        let container = container.ok_or_else(|| self.invalid(name, "cannot have this @container"))?;
+        let coercion = match self.coercion(name, definition)? {
+            coercion @ Coercion::Identifier(_) => coercion,
+            _ if container.has(Container::TYPE) && definition.get("@type").is_some() => {
+                return Err(self.invalid(name, "is a map of types, so its @type can only be @id or @vocab"));
+            }
+            _ if container.has(Container::TYPE) => Coercion::Identifier(RelativeTo::Base),
+            coercion => coercion,
+        };
+        let index = match definition.get("@index") {
+            None => None,
+            Some(Json::String(property)) if container.has(Container::INDEX) && !property.starts_with('@') => {
+                Some(property.clone())
+            }
+            Some(_) => {
+                return Err(self.invalid(name, "can have an @index only as the property of an index map"));
+            }
+        };
+        let nest = match definition.get("@nest") {
+            None => None,
+            Some(Json::String(nest)) if reverse.is_none() && keyword(nest).is_none_or(|it| it == "@nest") => {
+                Some(nest.clone())
+            }
+            Some(_) => return Err(self.invalid(name, "cannot have this @nest")),
+        };
+        let direction = definition.get("@direction").cloned();
+        direction.iter().try_for_each(|direction| self.active.check_direction(direction))?;
+        let context = definition
+            .get("@context")
+            .map(|json| ScopedContext { json: json.clone(), url: self.origin.url.clone() });
+        let is_reverse = reverse.is_some();
+        let meaning = Meaning { iri, is_prefix, is_reverse, coercion, container, index, nest, direction };
+        Ok(Some(Term { meaning, context, is_protected, generation: 0 }))
     }
 
     /// What `text` stands for in a definition.
@@ -221,9 +294,9 @@ impl<'d, 'a, 'm> Definer<'d, 'a, 'm> {
         self.active.expand(text, RelativeTo::Vocabulary)
     }
 
-    /// The absolute IRI that `text` stands for in the definition of `name`.
-    fn iri(&mut self, name: &str, text: &Rc<str>) -> Result<Rc<str>> {
-        let iri = self.expand(text)?.filter(|iri| has_scheme(iri));
+    /// The absolute IRI or the blank node that `text` stands for in the definition of `name`.
+    fn node(&mut self, name: &str, text: &Rc<str>) -> Result<Rc<str>> {
+        let iri = self.expand(text)?.filter(|iri| is_node(iri));
         iri.ok_or_else(|| {
             self.invalid(name, &format!("is defined with {text:.200}, which is not an absolute IRI"))
         })
@@ -236,7 +309,7 @@ impl<'d, 'a, 'm> Definer<'d, 'a, 'm> {
             Some(mapping) if has_scheme(&mapping) || keyword(&mapping).is_some_and(|it| it != "@context") => {
                 mapping
             }
-            _ => self.iri(name, id)?,
+            _ => self.node(name, id)?,
         };
         if name.contains('/') || name.match_indices(':').any(|(colon, _)| 0 < colon && colon + 1 < name.len())
         {
@@ -250,36 +323,39 @@ impl<'d, 'a, 'm> Definer<'d, 'a, 'm> {
 
     /// The IRI of a term that has no `@id`.
     fn implied_mapping(&mut self, name: &Rc<str>) -> Result<Rc<str>> {
-        let iri = match name.split_once(':').filter(|(prefix, _)| !prefix.is_empty()) {
+        let iri = match prefix_of(name) {
             Some((prefix, suffix)) => {
                 self.define(prefix)?;
                 match self.active.term(prefix)? {
                     None => Some(name.clone()),
                     // Unlike elsewhere, any term serves as a prefix here.
-                    Some(term) => match term.meaning.iri.as_ref().filter(|_| !suffix.starts_with("//")) {
-                        Some(namespace) => Some(self.active.join(namespace, suffix)?),
-                        None => None,
-                    },
+                    Some(term) => {
+                        term.meaning.iri.as_ref().map(|iri| self.active.join(iri, suffix)).transpose()?
+                    }
                 }
             }
+            None if is_node(name) || &**name == "@type" => return Ok(name.clone()),
             None => {
                 self.active.vocabulary().map(|vocabulary| self.active.join(&vocabulary, name)).transpose()?
             }
         };
-        iri.filter(|iri| has_scheme(iri)).ok_or_else(|| self.invalid(name, "has no IRI; give it an @id"))
+        iri.filter(|iri| is_node(iri)).ok_or_else(|| self.invalid(name, "has no IRI; give it an @id"))
     }
 
     fn coercion(&mut self, name: &str, definition: &Json) -> Result<Coercion> {
         Ok(match (definition.get("@type"), definition.get("@language")) {
-            (Some(Json::String(datatype)), _) => match self.expand(datatype)?.as_deref().and_then(keyword) {
-                Some("@id") => Coercion::Identifier(RelativeTo::Base),
-                Some("@vocab") => Coercion::Identifier(RelativeTo::VocabularyOrBase),
-                Some(other) => {
-                    return Err(self
-                        .active
-                        .unsupported(format_args!("{other} as the @type of the term {name:.200}")));
+            (Some(Json::String(written)), _) => match self.expand(written)? {
+                Some(kind) if &*kind == "@id" => Coercion::Identifier(RelativeTo::Base),
+                Some(kind) if &*kind == "@vocab" => Coercion::Identifier(RelativeTo::VocabularyOrBase),
+                Some(kind) if &*kind == "@json" => Coercion::Json,
+                Some(kind) if &*kind == "@none" => Coercion::None,
+                Some(datatype) if has_scheme(&datatype) => Coercion::Datatype(datatype),
+                _ => {
+                    return Err(self.invalid(
+                        name,
+                        &format!("has the @type {written:.200}, which is not an absolute IRI"),
+                    ));
                 }
-                None => Coercion::Datatype(self.iri(name, datatype)?),
             },
             (None, Some(Json::String(language))) => {
                 Coercion::Language(Some(self.active.lower_case(language)?))
@@ -287,26 +363,6 @@ impl<'d, 'a, 'm> Definer<'d, 'a, 'm> {
             (None, Some(Json::Null)) => Coercion::Language(None),
             (None, None) => Coercion::None,
             _ => return Err(self.invalid(name, "needs a string as its @type or its @language")),
-        })
-    }
-
-    fn container(&self, name: &str, definition: &Json) -> Result<Container> {
-        let is = |json: &Json, kind: &str| matches!(json, Json::String(text) if &**text == kind);
-        Ok(match definition.get("@container").map_or(&[Json::Null][..], Json::items) {
-            [Json::Null] => Container::Set,
-            [kind] if is(kind, "@set") => Container::Set,
-            [kind] if is(kind, "@list") => Container::List,
-            [kind] if is(kind, "@language") => Container::Language,
-            [one, other]
-                if is(one, "@language") && is(other, "@set") || is(one, "@set") && is(other, "@language") =>
-            {
-                Container::Language
-            }
-            _ => {
-                return Err(self.active.unsupported(format_args!(
-                    "another @container than @set, @list or @language, as for {name:.200}"
-                )));
-            }
         })
     }
 }

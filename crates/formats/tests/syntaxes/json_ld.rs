@@ -2,7 +2,7 @@
 
 use oxrdfio::{JsonLdProfileSet, RdfFormat, RdfParser};
 
-use crate::{BASE, canonical, read, read_leniently};
+use crate::{BASE, canonical, read, read_leniently, read_with};
 
 pub const JSON_LD: RdfFormat = RdfFormat::JsonLd { profile: JsonLdProfileSet::empty() };
 
@@ -105,78 +105,75 @@ fn check_refused(cases: &[(&str, &str)]) {
 }
 
 #[test]
-fn a_type_with_a_context_of_its_own_is_refused() {
-    let context = r#""@context": {"@vocab": "e:", "is": "@type", "T": {"@context": {"p": "f:p"}}}"#;
-    for node in [r#""@type": ["U", "T"], "p": 1"#, r#""q": {"is": "T"}"#, r#""q": {"@value": 1, "is": "T"}"#]
-    {
-        check_refused(&[(
-            &format!("{{{context}, {node}}}"),
-            "as T does; expand or flatten the document first",
-        )]);
-    }
-}
-
-#[test]
-fn lists_that_processors_read_differently_are_refused() {
-    let rows = |value| {
-        format!(
-            r#"{{"@context": {{"v": "@value", "e:l": {{"@container": "@list"}}}}, "e:p": 1, "e:l": {value}}}"#
-        )
-    };
+fn what_is_invalid_or_ambiguous_is_refused() {
     check_refused(&[
-        (r#"{"e:p": {"@list": [[], ["x"]]}}"#, "an array in an array"),
-        (&rows(r#"[{"@set": []}, ["x"]]"#), "@set"),
-        (&rows(r#"{"v": null}"#), "null"),
-        (&rows(r#"{"@list": [1], "note": 1}"#), "another key"),
-    ]);
-    let nested = canonical(read(JSON_LD, rows(r#"[[], null, ["x"]]"#)).unwrap());
-    assert_eq!(nested, canonical(read(RdfFormat::Turtle, "[ <e:p> 1; <e:l> (() ('x')) ] .").unwrap()));
-}
-
-#[test]
-fn maps_of_nodes_and_values_with_other_keys_are_refused() {
-    for container in [r#""@index""#, r#""@id""#, r#""@type""#, r#""@graph""#, r#"["@graph", "@id"]"#] {
-        let text =
-            format!(r#"{{"@context": {{"e:p": {{"@container": {container}}}}}, "e:p": {{"e:o": {{}}}}}}"#);
-        check_refused(&[(&text, "@container")]);
-    }
-    check_refused(&[
-        (r#"[{"@context": {"n": "e:n"}, "n": 1}, {"e:p": {"n": 1, "@value": "5 mg"}}]"#, "beside a @value"),
-        (r#"{"@context": {"e:p": {"@context": null}}, "e:p": 1}"#, "null"),
-    ]);
-}
-
-#[test]
-fn all_else_that_is_outside_the_subset_is_refused_by_name() {
-    for (context, feature) in [
-        (r#"{"@import": "inner"}"#, "@import"),
-        (r#"{"@propagate": false}"#, "@propagate"),
-        (r#"{"@direction": "rtl"}"#, "@direction"),
-        (r#"{"@1": "e:p"}"#, "@1"),
-        (r#"{"e:p": {"@nest": "@nest"}}"#, "@nest"),
-        (r#"{"e:p": {"@type": "@json"}}"#, "@json"),
-        (r#"{"e:p": {"@type": "@none"}}"#, "@none"),
-        (r#"{"e:p": {"@context": {"id": "@id"}}}"#, "alias"),
-        (r#"{"id": "@id", "e:p": {"@context": {"id": "e:id"}}}"#, "alias"),
-        (r#"{"e:p": {"@context": {"e:p": {"@context": null}}}}"#, "null"),
-        (r#"{"@vocab": "e:", "e:p": {"@context": {"@vocab": "more/"}}}"#, "twice"),
-        (r#"{"e:p": {"@context": {"e:p": {"@context": {"q": "f:q"}}}}}"#, "twice"),
-        (r#"[{"@protected": true, "q": "e:q"}, {"q": "f:q"}]"#, "protected"),
-    ] {
-        check_refused(&[(&format!(r#"{{"@context": {context}, "e:p": {{"q": 1}}}}"#), feature)]);
-    }
-    check_refused(&[
-        (r#"{"@nest": {"e:p": 1}}"#, "@nest"),
-        (r#"{"@context": {"p": {"@reverse": "e:p", "@context": {"p": "e:p"}}}, "p": {}}"#, "reverses"),
-        (r#"{"@context": [{"@base": "a/"}, {"@base": "../"}], "@id": "s", "e:p": 1}"#, "more than once"),
-        (r#"{"@included": [{"e:p": 1}]}"#, "@included"),
-        (r#"{"e:p": {"@language": "en"}}"#, "@language"),
-        (r#"{"e:p": 1, "e:p": 2}"#, "twice"),
-        (r#"{"e:p": {"@id": "@handle"}}"#, "no IRI"),
-        (r#"{"@context": {"n": null, "e:p": {"@type": "@vocab"}}, "e:p": "n"}"#, "no IRI"),
+        (r#"{"e:p": {"@list": [[], ["x"]]}}"#, "an array in a @list"),
+        (r#"{"e:p": {"@list": null}}"#, "null is ambiguous"),
         (r#"{"@type": [], "@graph": [{"e:p": 1}]}"#, "beside a top @graph"),
-        (r#"[{"e:p": 1}, {"@list": [{"e:p": 2}]}]"#, "value of a property"),
+        (r#"{"e:p": {"@list": [1], "e:q": 1}}"#, "only an @index"),
+        (r#"{"e:p": {"e:n": 1, "@value": "5 mg"}}"#, "beside it"),
+        (r#"{"@context": [{"@protected": true, "q": "e:q"}, {"q": "f:q"}], "q": 1}"#, "protected"),
+        (r#"{"@context": [{"@protected": true, "q": "e:q"}, null], "q": 1}"#, "protected"),
+        (r#"{"e:p": 1, "e:p": 2}"#, "twice"),
     ]);
+    for text in [
+        r#"{"e:p": {"@id": "@handle"}}"#,
+        r#"{"@context": {"e:n": null, "e:p": {"@type": "@vocab"}}, "e:p": "e:n"}"#,
+        r#"{"_:p": 1}"#,
+    ] {
+        assert!(read(JSON_LD, text).is_err(), "{text}");
+        assert_eq!(read_leniently(JSON_LD, text).unwrap(), (vec![], vec![1]), "{text}");
+    }
+}
+
+#[test]
+fn what_the_specification_drops_is_named() {
+    let text = r#"[{"@id": "e:s", "e:p": {"@value": "a", "@language": "ar", "@direction": "rtl"}}, 1, {"@list": [{"e:p": 2}]}]"#;
+    let found = read_with(JSON_LD, text.as_bytes(), false).unwrap();
+    assert_eq!(found.quads, [r#"<e:s> <e:p> "a"@ar"#]);
+    assert_eq!(found.dropped_keys, ["@direction", "@value", "@list"]);
+    for context in [r#"{"@direction": "rtl"}"#, r#"{"e:p": {"@direction": "rtl"}}"#] {
+        let text = format!(r#"{{"@context": {context}, "e:p": "a"}}"#);
+        assert_eq!(read_with(JSON_LD, text.as_bytes(), false).unwrap().dropped_keys, ["@direction"]);
+    }
+}
+
+#[test]
+fn each_context_holds_as_far_as_the_specification_says() {
+    for (json, trig) in [
+        (
+            r#"{"@context": {"@vocab": "e:", "T": {"@context": {"p": "f:p", "q": "f:q"}}, "U": {"@context": {"q": "g:q"}}},
+                "@type": ["U", "T"], "p": {"p": 1}, "q": 2}"#,
+            "[ a :T, :U; <f:p> [ :p 1 ]; <g:q> 2 ] .",
+        ),
+        (
+            r#"{"@context": {"@vocab": "e:", "T": {"@context": [null, {"q": "f:q"}]}},
+                "p": {"@type": "T", "q": {"q": {"@context": null, "q": 1, "f:r": 2}}, "r": 3}, "q": 4}"#,
+            "[ :p [ a :T; <f:q> [ :q [ <f:r> 2 ] ] ]; :q 4 ] .",
+        ),
+        (
+            r#"{"@context": {"@vocab": "e:", "p": {"@context": {"@vocab": "more_"}}}, "p": {"q": 1}}"#,
+            "[ :p [ :more_q 1 ] ] .",
+        ),
+        (r#"{"@context": ["based", {"@import": "inner"}], "@id": "s", "p": 1}"#, "<s> :p 1 ."),
+        (
+            r#"[{"@context": {"@propagate": false, "p": "e:p"}, "p": {"p": 1}}, {"@context": {"@propagate": false, "p": "e:p"}, "p": 2}]"#,
+            "[ :p [] ] . [ :p 2 ] .",
+        ),
+        (
+            r#"{"@context": {"@vocab": "e:", "unit": {"@context": {"meaning": "@id"}}, "more": "@nest",
+                    "part": {"@container": "@id"}, "claim": {"@container": "@graph"}},
+                "unit": {"meaning": "e:ml"}, "more": {"part": {"e:a": {"p": 1}}}, "claim": {"p": 2}, "@included": {"p": 3}}"#,
+            "[ :unit :ml; :part :a; :claim _:g ] . :a :p 1 . _:g { [ :p 2 ] } [ :p 3 ] .",
+        ),
+        (
+            r#"{"@context": {"e:l": {"@container": "@list"}}, "e:l": [[], null, ["x"]]}"#,
+            "[ :l (() ('x')) ] .",
+        ),
+    ] {
+        let wanted = read(RdfFormat::TriG, format!("PREFIX : <e:> {trig}")).unwrap();
+        assert_eq!(canonical(read(JSON_LD, json).unwrap()), canonical(wanted), "{json}");
+    }
 }
 
 #[test]

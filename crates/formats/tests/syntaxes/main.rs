@@ -4,6 +4,9 @@ mod json_ld;
 mod lenient;
 mod rdf_1_2;
 mod turtle;
+mod w3c;
+
+use std::path::PathBuf;
 
 use hexad_formats::{BlankNodes, Document, RemoteContext, Sink};
 use hexad_model::{Error, Result, TermParts};
@@ -17,6 +20,9 @@ struct Found {
     quads: Vec<String>,
     left_out: Vec<u64>,
     is_lenient: bool,
+    dropped_keys: Vec<String>,
+    /// What stands for the W3C's address, for contexts.
+    suite: Option<PathBuf>,
 }
 
 impl Sink for Found {
@@ -40,9 +46,17 @@ impl Sink for Found {
         self.left_out.push(line);
     }
 
+    fn note_unmapped_key(&mut self, key: &str) {
+        self.dropped_keys.push(key.into());
+    }
+
     fn fetch_context(&mut self, url: &str) -> Result<RemoteContext> {
+        if let Some((folder, path)) = self.suite.as_ref().zip(url.strip_prefix(w3c::JSON_LD_TESTS)) {
+            return Ok(RemoteContext { url: url.into(), text: std::fs::read(folder.join(path))? });
+        }
         let text = match url {
             "http://b/d/outer" => r#"{"@context": ["inner", {"q": {"@id": "e:q", "@context": "outer"}}]}"#,
+            "http://b/d/based" => r#"{"@context": {"@base": "http://elsewhere/"}}"#,
             "http://b/d/inner" => r#"{"@context": {"p": "e:p"}}"#,
             _ => return Err(Error::Invalid(format!("{url} is not allowed"))),
         };

@@ -88,9 +88,6 @@ fn in_json_ld() {
         r#"{"e:p": {"@value": 1, "@annotation": {"e:q": 2}}}"#,
         r#"{"e:p": {"@triple": {"@id": "e:s", "e:q": 2}}}"#,
         r#"{"@reifies": {"@id": "e:s", "e:q": 2}}"#,
-        r#"{"e:p": {"@value": "a", "@language": "ar", "@direction": "rtl"}}"#,
-        r#"{"@context": {"@direction": "rtl"}, "e:p": "a"}"#,
-        r#"{"@context": {"e:p": {"@direction": "rtl"}}, "e:p": "a"}"#,
     ] {
         assert_refused_even_leniently(JSON_LD, text);
     }

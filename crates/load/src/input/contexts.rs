@@ -3,7 +3,7 @@
 //! A document may come from anybody, and must not make this command read other files or call other servers.
 
 use std::io::Read;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use hexad_formats::{CONTEXT_MEDIA_TYPES, RemoteContext, alternate_context, is_within};
@@ -12,6 +12,8 @@ use parking_lot::Mutex;
 use reqwest::header::{ACCEPT, ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE, LINK, LOCATION};
 use reqwest::{Client, StatusCode, Url, redirect};
 use rustc_hash::FxHashMap;
+
+use crate::settings::Settings;
 
 const CONTEXT_BYTES_MAX: usize = 8 << 20;
 /// Thousands of files may name the same context, which is then fetched once.
@@ -32,15 +34,30 @@ pub(crate) fn parse_place(place: &str) -> Result<Url, String> {
     }
 }
 
+/// Reads `URL=FILE`. A URL may have a `=` of its own.
+pub(crate) fn parse_copy(text: &str) -> Result<(Url, PathBuf), String> {
+    let (url, file) = text.rsplit_once('=').ok_or("it must be URL=FILE")?;
+    let url = Url::parse(url).map_err(|error| format!("{url} is not a URL: {error}"))?;
+    std::fs::metadata(file).map_err(|error| format!("{file}: {error}"))?;
+    Ok((url, file.into()))
+}
+
 pub(crate) struct Contexts<'a> {
     places: &'a [Url],
+    /// The files that stand for some URLs.
+    copies: &'a [(Url, PathBuf)],
     runtime: &'a tokio::runtime::Handle,
     cache: Mutex<FxHashMap<String, RemoteContext>>,
 }
 
 impl<'a> Contexts<'a> {
-    pub fn new(places: &'a [Url], runtime: &'a tokio::runtime::Handle) -> Self {
-        Self { places, runtime, cache: Mutex::default() }
+    pub fn new(settings: &'a Settings, runtime: &'a tokio::runtime::Handle) -> Self {
+        Self {
+            places: &settings.context_places,
+            copies: &settings.context_copies,
+            runtime,
+            cache: Mutex::default(),
+        }
     }
 
     pub fn get(&self, iri: &str) -> Result<RemoteContext> {
@@ -64,10 +81,13 @@ impl<'a> Contexts<'a> {
     async fn fetch(&self, iri: &str) -> Result<RemoteContext, Box<dyn std::error::Error>> {
         let mut url = Url::parse(iri)?;
         for redirects in 0..=REDIRECTS_MAX {
+            if let Some((_, file)) = self.copies.iter().rfind(|(copied, _)| *copied == url) {
+                return Ok(RemoteContext { text: read_whole(file)?, url: url.into() });
+            }
             // A server may not send us to a file, even to one that is allowed.
             let is_file = url.scheme() == "file";
             if !self.places.iter().any(|place| is_within(&url, place)) || is_file && redirects > 0 {
-                return Err(format!("{url} is not in a place that --contexts-from allows").into());
+                return Err(format!("{url} is not in a place that --contexts-from allows; allow it, or name a copy with --context URL=FILE").into());
             }
             if is_file {
                 return Ok(RemoteContext { text: self.read_file(&url)?, url: url.into() });
@@ -112,11 +132,15 @@ impl<'a> Contexts<'a> {
         if !folders.any(|folder| path.starts_with(folder)) {
             return Err("it is a link to a place that --contexts-from does not allow".into());
         }
-        let mut text = Vec::new();
-        std::fs::File::open(path)?.take(CONTEXT_BYTES_MAX as u64 + 1).read_to_end(&mut text)?;
-        check_length(&text)?;
-        Ok(text)
+        read_whole(&path)
     }
+}
+
+fn read_whole(path: &Path) -> Result<Vec<u8>, Box<dyn std::error::Error>> {
+    let mut text = Vec::new();
+    std::fs::File::open(path)?.take(CONTEXT_BYTES_MAX as u64 + 1).read_to_end(&mut text)?;
+    check_length(&text)?;
+    Ok(text)
 }
 
 fn check_length(text: &[u8]) -> Result<(), String> {

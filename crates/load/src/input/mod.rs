@@ -127,7 +127,7 @@ pub(crate) fn parse(
     progress: &ProgressBar,
     cluster: &Cluster,
 ) -> Result<Parsed> {
-    let (stop, contexts) = (&*cluster.stop, Contexts::new(&settings.context_places, &cluster.runtime));
+    let (stop, contexts) = (&*cluster.stop, Contexts::new(settings, &cluster.runtime));
     let document = |source: &Source| {
         let blank_nodes = match settings.origin {
             Origin::Documents => BlankNodes::Fresh(rand::random()),
@@ -289,13 +289,16 @@ impl Sink for ChunkSink<'_, '_, '_> {
     fn note_unmapped_key(&mut self, key: &str) {
         let mut named = self.input.unmapped_keys.lock();
         if named.note(key) {
-            let (name, key) = (&self.source.name, format!("{key:.200}"));
+            let problem = match key {
+                "@direction" => "RDF 1.1 has no @direction, so text is loaded without it".to_owned(),
+                "@value" | "@list" => format!("a {key} that belongs to no property is not loaded"),
+                _ => format!(
+                    "no @context maps the key {:?}, so its values are not loaded",
+                    format!("{key:.200}")
+                ),
+            };
             let more = if named.is_full() { " Further such keys are not named." } else { "" };
-            self.input.progress.suspend(|| {
-                eprintln!(
-                    "warning: {name}: no @context maps the key {key:?}, so its values are not loaded.{more}"
-                )
-            });
+            self.input.progress.suspend(|| eprintln!("warning: {}: {problem}.{more}", self.source.name));
         }
     }
 
