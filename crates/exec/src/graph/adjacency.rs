@@ -48,12 +48,6 @@ impl Numbering {
     pub fn get(&self, id: Id) -> Option<Node> {
         self.numbers.get(&id).copied()
     }
-
-    pub fn size_bytes(&self) -> usize {
-        // The table has a control byte for each slot, and keeps an eighth of them free.
-        self.numbers.capacity() * (size_of::<(Id, Node)>() + 1) * 8 / 7
-            + self.ids.capacity() * size_of::<Id>()
-    }
 }
 
 /// Edges in the order in which they came.
@@ -129,9 +123,5 @@ impl Adjacency {
     #[inline]
     pub fn of(&self, node: Node) -> &[Node] {
         &self.targets[self.starts[node as usize] as usize..self.starts[node as usize + 1] as usize]
-    }
-
-    pub fn size_bytes(&self) -> usize {
-        size_of_val(&*self.starts) + size_of_val(&*self.targets)
     }
 }

@@ -64,7 +64,7 @@ impl Workspace {
         self.threshold.get_or_init(Arc::default)
     }
 
-    pub(super) fn env(&self) -> &Env {
+    pub(crate) fn env(&self) -> &Env {
         &self.share.budget.env
     }
 

@@ -17,16 +17,16 @@ use rustc_hash::{FxBuildHasher, FxHasher};
 use tokio::time::Instant;
 
 use super::Path;
+use super::edges::Edges;
 use super::exact::Validity;
 use crate::dispatch::{EdgeCopy, SHARED_EDGES_MAX};
-use crate::graph::{Adjacency, EdgeLists, Meter, Node, Numbering};
 use crate::physical::GraphSet;
 use crate::planner::{Fragment, Planner};
 use crate::rows::Batch;
 
 /// The copies may take one part in so many of the memory for caches.
 const HINTS_SHARE: usize = 16;
-/// About what an edge of a hierarchy takes in a copy, with its share of the nodes.
+/// A copy may have one edge for so much of their memory. It then takes about a third of that.
 const EDGE_BYTES: usize = 48;
 const ENTRY_BYTES: usize = 256;
 /// A copy is made once the rounds that it could have saved are worth its edges, at this many for each round.
@@ -36,46 +36,16 @@ const ROUND_EDGES: f64 = 16_384.0;
 const INEXACT_ROUNDS: f64 = 1.0 / 32.0;
 /// However fast a hierarchy changes, it is copied no more often than this.
 const COPY_INTERVAL: Duration = Duration::from_secs(1);
+/// Each node reads a large hierarchy for itself, and all come to want it at once. So each waits for a random time, of up to so long
+/// for each edge and each node that a query reads (journal/work-at-size.md).
+const EDGE_DELAY: Duration = Duration::from_nanos(400);
 
 /// The edges of one step, in one direction, as they once were.
 pub(super) struct Hierarchy {
-    numbering: Numbering,
-    adjacency: Adjacency,
+    pub edges: Edges,
     /// `None` unless the step is one predicate.
     pub validity: Option<Validity>,
     reservation: Reservation,
-}
-
-impl Hierarchy {
-    pub fn nodes(&self) -> usize {
-        self.numbering.len()
-    }
-
-    pub fn neighbours(&self, id: Id) -> impl Iterator<Item = Id> {
-        let nodes = self.numbering.get(id).map_or(&[][..], |node| self.adjacency.of(node));
-        nodes.iter().map(|&node| self.numbering.ids[node as usize])
-    }
-
-    /// The nodes that `origins` lead to, other than those themselves. `None` if that takes more than `edges_max` edges.
-    pub fn reached_from(&self, origins: &[Id], edges_max: usize) -> Option<impl Iterator<Item = Id>> {
-        let mut is_queued = vec![0u64; self.numbering.len().div_ceil(64)];
-        let mut is_new = |&node: &Node| {
-            let (word, bit) = (&mut is_queued[node as usize / 64], 1 << (node % 64));
-            std::mem::replace(word, *word | bit) & bit == 0
-        };
-        let mut queue: Vec<Node> =
-            origins.iter().filter_map(|&id| self.numbering.get(id)).filter(&mut is_new).collect();
-        let (origins, mut next, mut edges) = (queue.len(), 0, 0);
-        while let Some(&node) = queue.get(next) {
-            let neighbours = self.adjacency.of(node);
-            (next, edges) = (next + 1, edges + neighbours.len());
-            if edges > edges_max {
-                return None;
-            }
-            queue.extend(neighbours.iter().copied().filter(&mut is_new));
-        }
-        Some(queue.into_iter().skip(origins).map(|node| self.numbering.ids[node as usize]))
-    }
 }
 
 #[derive(Clone, Default)]
@@ -88,7 +58,9 @@ struct Entry {
 struct Account {
     /// Since the last try at a copy.
     wasted_rounds: f64,
-    tried_at: Option<Instant>,
+    /// The next try is no sooner.
+    due_at: Option<Instant>,
+    has_waited: bool,
 }
 
 #[derive(Clone)]
@@ -146,14 +118,18 @@ impl Planner<'_> {
         {
             let (mut account, now) = (entry.account.lock(), Instant::now());
             account.wasted_rounds += wasted_rounds;
-            let is_recent = account.tried_at.is_some_and(|tried_at| now < tried_at + COPY_INTERVAL);
-            if is_recent
+            if account.due_at.is_some_and(|due_at| now < due_at)
                 || edges > edges_max as f64
                 || edges.max(ROUND_EDGES) > account.wasted_rounds * ROUND_EDGES
             {
                 return Ok(entry.hierarchy);
             }
-            *account = Account { wasted_rounds: 0.0, tried_at: Some(now) };
+            if edges > SHARED_EDGES_MAX as f64 && !std::mem::replace(&mut account.has_waited, true) {
+                let longest = EDGE_DELAY.mul_f64(edges * self.dispatcher.spread().nodes as f64);
+                account.due_at = Some(now + self.site.env().random.duration(Duration::ZERO, longest));
+                return Ok(entry.hierarchy);
+            }
+            *account = Account { due_at: Some(now + COPY_INTERVAL), ..Account::default() };
         }
         let Some(hierarchy) = self.copy_hierarchy(path, edges_max).await?.map(Arc::new) else {
             return Ok(entry.hierarchy);
@@ -203,23 +179,28 @@ impl Planner<'_> {
         validity: Option<Validity>,
     ) -> Result<Option<Hierarchy>> {
         let mut grant = self.site.grant();
-        if !grant.try_reserve_spillable(rows * (2 * Numbering::NODE_BYTES_MAX + EDGE_BYTES / 2)) {
+        if !grant.try_reserve_spillable(rows * Edges::PEAK_EDGE_BYTES) {
             return Ok(None);
         }
-        let (mut numbering, mut edges, mut meter) =
-            (Numbering::default(), EdgeLists::default(), Meter::new(self.site));
+        let (mut ends, mut next) = (vec![Id::UNBOUND; 2 * rows], 0);
         for batch in batches {
             let batch = batch?;
-            for (&from, &to) in batch.column(from).iter().zip(&*batch.column(to)) {
-                edges.push(numbering.insert_edge(from, to));
+            for (start, var) in [(next, from), (rows + next, to)] {
+                ends[start..][..batch.len].copy_from_slice(&batch.column(var));
             }
-            meter.charge(8 * batch.len).await?;
+            next += batch.len;
+            self.site.pace(batch.len).await?;
         }
-        let adjacency = Adjacency::new(numbering.len(), edges, &mut meter).await?;
+        // The grant goes along, since the work goes on if the query is abandoned.
+        let lay_out = move || (Edges::new(&ends), grant);
+        let (edges, _grant) = match rows {
+            ..=SHARED_EDGES_MAX => lay_out(),
+            _ => self.site.env().tasks.blocking_for_request(true, lay_out).await,
+        };
         // The block cache evicts to make up for it.
         let mut reservation = self.resources.memory().empty(Pool::Cache);
-        reservation.force_grow(numbering.size_bytes() + adjacency.size_bytes());
-        Ok(Some(Hierarchy { numbering, adjacency, validity, reservation }))
+        reservation.force_grow(edges.size_bytes());
+        Ok(Some(Hierarchy { edges, validity, reservation }))
     }
 
     /// Is the same for the same step in any query. If two steps share a key, they only guess badly.

@@ -9,6 +9,7 @@
 //! | `condense` | many origins or long paths, if the edges fit in a node's memory | reading all the edges |
 
 mod condense;
+mod edges;
 mod exact;
 mod hints;
 mod search;

@@ -59,7 +59,7 @@ impl Explored {
     /// `frontier`, and the unexplored nodes that `hierarchy` says it leads to. `None` if they are too many.
     fn guess(&mut self, mut frontier: Vec<Id>, hierarchy: Option<&Hierarchy>) -> Option<Vec<Id>> {
         if let Some(hierarchy) = hierarchy {
-            let reached = hierarchy.reached_from(&frontier, self.limit)?;
+            let reached = hierarchy.edges.reached_from(&frontier, self.limit)?;
             let unexplored: Vec<Id> = reached.filter(|node| !self.nodes.contains_key(node)).collect();
             frontier.extend(unexplored);
         }
@@ -166,10 +166,10 @@ impl Planner<'_> {
         let Some(hierarchy) = self.hierarchy(path, false).await? else { return Ok(None) };
         let Some(validity) = &hierarchy.validity else { return Ok(None) };
         let (mut grant, row_bytes) = (self.site.grant(), FAR_ID_BYTES * (row.columns.len() + 1));
-        let mut starts = Vec::from_iter(hierarchy.neighbours(*origin));
+        let mut starts = Vec::from_iter(hierarchy.edges.neighbours(*origin));
         // Without neighbours it may not be a node of the graph, and a short walk finds that out.
         if starts.is_empty()
-            || !grant.try_reserve_spillable(hierarchy.nodes().min(FAR_EDGES_MAX) * row_bytes)
+            || !grant.try_reserve_spillable(hierarchy.edges.nodes().min(FAR_EDGES_MAX) * row_bytes)
             || !self.is_exact(validity, path).await
         {
             return Ok(None);
@@ -177,7 +177,7 @@ impl Planner<'_> {
         starts.extend(path.closure.zero_steps.then_some(*origin));
         starts.sort_unstable();
         starts.dedup();
-        let Some(reached) = hierarchy.reached_from(&starts, FAR_EDGES_MAX) else { return Ok(None) };
+        let Some(reached) = hierarchy.edges.reached_from(&starts, FAR_EDGES_MAX) else { return Ok(None) };
         let ends = Vec::from_iter(starts.iter().copied().chain(reached));
         self.site.pace(ends.len()).await?;
         self.place_walked(row.take(&vec![0; ends.len()]).bind([(end, ends)]), path).await.map(Some)
@@ -214,13 +214,13 @@ impl Planner<'_> {
             if let Some(hierarchy @ Hierarchy { validity: Some(validity), .. }) = hierarchy.as_deref()
                 && self.is_exact(validity, path).await
             {
-                let edges = nodes.iter().map(|&node| hierarchy.neighbours(node).count()).sum();
+                let edges = nodes.iter().map(|&node| hierarchy.edges.neighbours(node).count()).sum();
                 if !explored.make_room(edges) {
                     break;
                 }
                 for node in nodes {
                     let start = explored.targets.len();
-                    explored.targets.extend(hierarchy.neighbours(node));
+                    explored.targets.extend(hierarchy.edges.neighbours(node));
                     explored.nodes.insert(node, start..explored.targets.len());
                 }
                 return Ok(Some(explored));
