@@ -166,3 +166,38 @@ fn a_walk_in_a_hierarchy_takes_one_stage_and_sees_every_write() {
     assert_eq!(count(&cluster, "<n0> <p>* ?above"), 11 + 2 + 3);
     assert_eq!(count(&cluster, "?below <p>* <n20>"), 10 + 2 + 6);
 }
+
+#[test]
+fn a_walk_up_a_hierarchy_that_no_node_can_copy_asks_only_for_its_last_levels() {
+    const CLASSES: usize = 70_000;
+    let parents =
+        |node: usize| [(node - 1) / 3].into_iter().chain(node.is_multiple_of(10).then(|| node / 3 - 1));
+    let mut tree = Graph::from_iter(
+        (0..CLASSES).map(|node| if node == 0 { [].into() } else { parents(node).collect() }),
+    );
+    let cluster =
+        start(Cluster::builder().nodes(3).flag("--zones=1").flag("--shards=5").memory("128MiB"), &Vec::new());
+    for nodes in Vec::from_iter(0..CLASSES).chunks(2_000) {
+        let edges = nodes
+            .iter()
+            .flat_map(|&from| tree[from].iter().map(move |to| format!("<n{from}> <p> <n{to}> . ")));
+        cluster.update(1, &format!("INSERT DATA {{ {} }}", edges.collect::<String>())).ok();
+    }
+    let check = |tree: &Graph| {
+        for node in (0..CLASSES).step_by(1_777).chain([2, 20]) {
+            let above = select(&cluster, &format!("SELECT * {{ <n{node}> <p>+ ?above }}"));
+            let number =
+                |row: &Vec<String>| row[0].rsplit('n').next().unwrap().trim_end_matches('>').parse().unwrap();
+            assert_eq!(BTreeSet::from_iter(above.iter().map(number)), reached_from(tree, node), "{node}");
+        }
+    };
+    let stages_from = |node| stages(&cluster, &format!("SELECT * {{ <n{node}> <p>* ?above }}")).len();
+    assert!(stages_from(CLASSES - 1) > 10);
+    check(&tree);
+    assert!((2..=5).contains(&stages_from(CLASSES - 2)), "{}", stages_from(CLASSES - 2));
+
+    // One edge of the top goes, and the root gets one that leads out of it.
+    cluster.update(2, "DELETE DATA { <n6> <p> <n1> } ; INSERT DATA { <n0> <p> <n69000> }").ok();
+    (tree[6], tree[0]) = ([].into(), [69_000].into());
+    check(&tree);
+}

@@ -1,4 +1,4 @@
-//! Copies of small hierarchies, from which a walk guesses where it will go.
+//! Copies of small hierarchies and of the tops of large ones, from which a walk guesses where it will go.
 //!
 //! Unless a copy is known to be [exact](super::exact), it only chooses which nodes' edges are read from the shards
 //! together, and the answer comes from those edges alone. So a wrong guess costs another round, and never a wrong row.
@@ -36,6 +36,8 @@ const ROUND_EDGES: f64 = 16_384.0;
 const INEXACT_ROUNDS: f64 = 1.0 / 32.0;
 /// However fast a hierarchy changes, it is copied no more often than this.
 const COPY_INTERVAL: Duration = Duration::from_secs(1);
+/// A query reads so many in about a tenth of a second.
+const TOP_EDGES_MAX: usize = 512 << 10;
 /// Each node reads a large hierarchy for itself, and all come to want it at once. So each waits for a random time, of up to so long
 /// for each edge and each node that a query reads (journal/work-at-size.md).
 const EDGE_DELAY: Duration = Duration::from_nanos(400);
@@ -45,7 +47,27 @@ pub(super) struct Hierarchy {
     pub edges: Edges,
     /// `None` unless the step is one predicate.
     pub validity: Option<Validity>,
+    /// Set if it is only the [top](super::top): the sorted nodes that are known to have no edge.
+    roots: Option<Vec<Id>>,
     reservation: Reservation,
+}
+
+impl Hierarchy {
+    pub fn is_whole(&self) -> bool {
+        self.roots.is_none()
+    }
+
+    /// Whether it has all the edges that left `node`. Otherwise it has none of them.
+    pub fn covers(&self, node: Id) -> bool {
+        let is_covered = |roots: &Vec<Id>| {
+            roots.binary_search(&node).is_ok() || self.edges.neighbours(node).next().is_some()
+        };
+        self.roots.as_ref().is_none_or(is_covered)
+    }
+
+    fn has_ended(&self) -> bool {
+        self.validity.as_ref().is_some_and(Validity::has_ended)
+    }
 }
 
 #[derive(Clone, Default)]
@@ -100,11 +122,9 @@ impl Planner<'_> {
         was_wrong: bool,
     ) -> Result<Option<Arc<Hierarchy>>> {
         let (key, cache) = (self.key_of(path), &self.caches.hints.cache);
-        let has_ended =
-            |hierarchy: &Arc<Hierarchy>| hierarchy.validity.as_ref().is_some_and(Validity::has_ended);
         let (entry, wasted_rounds) = match cache.get(&key) {
             Some(entry) if was_wrong => (entry, 1.0),
-            Some(entry) if entry.hierarchy.as_ref().is_some_and(has_ended) => {
+            Some(entry) if entry.hierarchy.as_deref().is_some_and(Hierarchy::has_ended) => {
                 (entry, self.tuned(INEXACT_ROUNDS))
             }
             Some(entry) => return Ok(entry.hierarchy),
@@ -114,30 +134,66 @@ impl Planner<'_> {
                 (entry, 1.0)
             }
         };
-        let (edges, edges_max) = (self.estimate_edges(path).await?, cache.capacity() as usize / EDGE_BYTES);
-        {
-            let (mut account, now) = (entry.account.lock(), Instant::now());
-            account.wasted_rounds += wasted_rounds;
-            if account.due_at.is_some_and(|due_at| now < due_at)
-                || edges > edges_max as f64
-                || edges.max(ROUND_EDGES) > account.wasted_rounds * ROUND_EDGES
-            {
-                return Ok(entry.hierarchy);
-            }
-            if edges > SHARED_EDGES_MAX as f64 && !std::mem::replace(&mut account.has_waited, true) {
-                let longest = EDGE_DELAY.mul_f64(edges * self.dispatcher.spread().nodes as f64);
-                account.due_at = Some(now + self.site.env().random.duration(Duration::ZERO, longest));
-                return Ok(entry.hierarchy);
-            }
-            *account = Account { due_at: Some(now + COPY_INTERVAL), ..Account::default() };
-        }
-        let Some(hierarchy) = self.copy_hierarchy(path, edges_max).await?.map(Arc::new) else {
+        entry.account.lock().wasted_rounds += wasted_rounds;
+        let (edges, edges_max) = (self.estimate_edges(path).await?, self.copied_edges_max());
+        if edges > edges_max as f64 || !self.is_copy_due(&entry, edges) {
             return Ok(entry.hierarchy);
-        };
-        if hierarchy.reservation.bytes() + ENTRY_BYTES < cache.capacity() as usize {
-            cache.insert(key, Entry { hierarchy: Some(hierarchy.clone()), ..entry });
         }
-        Ok(Some(hierarchy))
+        let hierarchy = self.copy_hierarchy(path, edges_max).await?;
+        Ok(self.keep_copy(key, entry, hierarchy))
+    }
+
+    /// Copies the top of a hierarchy that is too large, once that is due. A walk has just found these `roots`, which are sorted.
+    pub(super) async fn review_top(&mut self, path: &Path<'_>, roots: Vec<Id>) -> Result<()> {
+        let (key, edges_max) = (self.key_of(path), self.copied_edges_max());
+        let (Some(set), Some(entry)) = (self.edge_set(path), self.caches.hints.cache.get(&key)) else {
+            return Ok(());
+        };
+        let top_edges_max = edges_max.min(TOP_EDGES_MAX);
+        if !entry.hierarchy.as_deref().is_none_or(Hierarchy::has_ended)
+            || self.estimate_edges(path).await? <= edges_max as f64
+            || !self.is_copy_due(&entry, top_edges_max as f64)
+        {
+            return Ok(());
+        }
+        let Some(rows) = self.read_top(path, &roots, top_edges_max).await? else { return Ok(()) };
+        let validity = Some(Validity::new(set, self.layout.commit));
+        let top = self.lay_out(rows.rows, rows.read(), [path.from, path.to], validity).await?;
+        self.keep_copy(key, entry, top.map(|top| Hierarchy { roots: Some(roots), ..top }));
+        Ok(())
+    }
+
+    fn copied_edges_max(&self) -> usize {
+        let edges = self.caches.hints.cache.capacity() as f64 / EDGE_BYTES as f64;
+        self.tuned(edges).min(edges) as usize
+    }
+
+    /// Whether this query is to copy so many `edges` now.
+    fn is_copy_due(&self, entry: &Entry, edges: f64) -> bool {
+        let (mut account, now) = (entry.account.lock(), Instant::now());
+        if account.due_at.is_some_and(|due_at| now < due_at)
+            || edges.max(ROUND_EDGES) > account.wasted_rounds * ROUND_EDGES
+        {
+            return false;
+        }
+        if edges > SHARED_EDGES_MAX as f64 && !std::mem::replace(&mut account.has_waited, true) {
+            let longest = EDGE_DELAY.mul_f64(edges * self.dispatcher.spread().nodes as f64);
+            account.due_at = Some(now + self.site.env().random.duration(Duration::ZERO, longest));
+            return false;
+        }
+        *account = Account { due_at: Some(now + COPY_INTERVAL), ..Account::default() };
+        true
+    }
+
+    /// Returns the new `copy`, or the old one if there is none.
+    fn keep_copy(&self, key: u64, entry: Entry, copy: Option<Hierarchy>) -> Option<Arc<Hierarchy>> {
+        let (Some(copy), cache) = (copy.map(Arc::new), &self.caches.hints.cache) else {
+            return entry.hierarchy;
+        };
+        if copy.reservation.bytes() + ENTRY_BYTES < cache.capacity() as usize {
+            cache.insert(key, Entry { hierarchy: Some(copy.clone()), ..entry });
+        }
+        Some(copy)
     }
 
     /// Gets all the step's edges, unless they are more than `edges_max` or memory is short.
@@ -200,7 +256,7 @@ impl Planner<'_> {
         // The block cache evicts to make up for it.
         let mut reservation = self.resources.memory().empty(Pool::Cache);
         reservation.force_grow(edges.size_bytes());
-        Ok(Some(Hierarchy { edges, validity, reservation }))
+        Ok(Some(Hierarchy { edges, validity, roots: None, reservation }))
     }
 
     /// Is the same for the same step in any query. If two steps share a key, they only guess badly.

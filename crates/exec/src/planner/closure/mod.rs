@@ -13,6 +13,7 @@ mod edges;
 mod exact;
 mod hints;
 mod search;
+mod top;
 mod walk;
 
 use hexad_model::{Result, Side};

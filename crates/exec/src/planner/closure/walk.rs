@@ -28,6 +28,9 @@ const FAR_EDGES_MAX: usize = 256 << 10;
 /// What it then holds for each id of its rows.
 const FAR_ID_BYTES: usize = 32;
 const ROUNDS_MAX: usize = 32;
+/// A walk of so many rounds that ends at so few nodes would gain from a copy of the [top](super::top).
+const DEEP_ROUNDS_MIN: usize = 3;
+const ROOTS_MAX: usize = 16;
 /// What the coordinator holds for each node or edge of a walk, at most.
 const ITEM_BYTES: usize = 128;
 /// Rows that are kept here are copied into every branch that uses them, so more ids than this go to the shards.
@@ -48,6 +51,14 @@ struct Explored {
 impl Explored {
     fn neighbours(&self, node: Id) -> &[Id] {
         self.nodes.get(&node).map_or(&[], |range| &self.targets[range.clone()])
+    }
+
+    /// The nodes that have no edge, sorted, if they are as few as at the end of a walk upwards.
+    fn roots(&self) -> Option<Vec<Id>> {
+        let roots = self.nodes.iter().filter(|(_, edges)| edges.is_empty()).map(|(node, _)| *node);
+        let mut roots = Vec::from_iter(roots.take(ROOTS_MAX + 1));
+        roots.sort_unstable();
+        (1..=ROOTS_MAX).contains(&roots.len()).then_some(roots)
     }
 
     /// Whether it may hold `more` nodes or edges.
@@ -164,7 +175,9 @@ impl Planner<'_> {
             return Ok(None);
         }
         let Some(hierarchy) = self.hierarchy(path, false).await? else { return Ok(None) };
-        let Some(validity) = &hierarchy.validity else { return Ok(None) };
+        let Some(validity) = hierarchy.validity.as_ref().filter(|_| hierarchy.is_whole()) else {
+            return Ok(None);
+        };
         let (mut grant, row_bytes) = (self.site.grant(), FAR_ID_BYTES * (row.columns.len() + 1));
         let mut starts = Vec::from_iter(hierarchy.edges.neighbours(*origin));
         // Without neighbours it may not be a node of the graph, and a short walk finds that out.
@@ -205,25 +218,33 @@ impl Planner<'_> {
         frontier.dedup();
         for round in 0..=ROUNDS_MAX {
             if frontier.is_empty() {
+                if round >= DEEP_ROUNDS_MIN
+                    && let Some(roots) = explored.roots()
+                {
+                    Box::pin(self.review_top(path, roots)).await?;
+                }
                 return Ok(Some(explored));
             }
             let hierarchy = if path.many_steps { self.hierarchy(path, round > 0).await? } else { None };
-            let Some(nodes) = explored.guess(frontier, hierarchy.as_deref()) else { break };
+            let Some(mut nodes) = explored.guess(frontier, hierarchy.as_deref()) else { break };
             self.site.pace(nodes.len()).await?;
 
             if let Some(hierarchy @ Hierarchy { validity: Some(validity), .. }) = hierarchy.as_deref()
+                && nodes.iter().any(|&node| hierarchy.covers(node))
                 && self.is_exact(validity, path).await
             {
                 let edges = nodes.iter().map(|&node| hierarchy.edges.neighbours(node).count()).sum();
                 if !explored.make_room(edges) {
                     break;
                 }
-                for node in nodes {
+                for node in nodes.extract_if(.., |node| hierarchy.covers(*node)) {
                     let start = explored.targets.len();
                     explored.targets.extend(hierarchy.edges.neighbours(node));
                     explored.nodes.insert(node, start..explored.targets.len());
                 }
-                return Ok(Some(explored));
+                if nodes.is_empty() {
+                    return Ok(Some(explored));
+                }
             }
             let asked = Fragment::of(Batch::blank(nodes.len()).bind([(path.from, nodes.clone())]));
             let edges = self.step(asked, path, path.edge()).await?;
