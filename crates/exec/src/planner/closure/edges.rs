@@ -3,7 +3,7 @@
 use hexad_model::Id;
 
 use crate::graph::Node;
-use crate::rows::{distinct, sorted_rows};
+use crate::rows::distinct;
 
 pub(super) struct Edges {
     /// A node's number is its position here.
@@ -15,17 +15,20 @@ pub(super) struct Edges {
 
 impl Edges {
     /// The most that it takes for each edge while it is made.
-    pub const PEAK_EDGE_BYTES: usize = 96;
+    pub const PEAK_EDGE_BYTES: usize = 144;
 
     /// `ends` has where each edge leads from, and then where each leads to.
     pub fn new(ends: &[Id]) -> Self {
         let (ids, numbers) = distinct(ends);
-        let (sources, targets) = numbers.split_at(ends.len() / 2);
-        let mut starts = vec![0; ids.len() + 1];
-        sources.iter().for_each(|&node| starts[node as usize + 1] += 1);
+        let (from, to) = numbers.split_at(ends.len() / 2);
+        // Each node's place first holds where its targets end, and comes down to their start as they are filled in.
+        let (mut starts, mut targets) = (vec![0; ids.len() + 1], vec![0; to.len()]);
+        from.iter().for_each(|&node| starts[node as usize] += 1);
         (1..starts.len()).for_each(|node| starts[node] += starts[node - 1]);
-        let order = sorted_rows(&ends[..sources.len()]);
-        let targets = order.into_iter().map(|edge| targets[edge as usize]).collect();
+        for (&from, &to) in from.iter().zip(to).rev() {
+            starts[from as usize] -= 1;
+            targets[starts[from as usize] as usize] = to;
+        }
         Self { ids: ids.into_vec(), starts, targets }
     }
 
