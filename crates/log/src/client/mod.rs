@@ -39,7 +39,7 @@ use self::sharing::Sharing;
 use self::standing::Reporter;
 use crate::ClearRoom;
 use crate::config::{Limits, LogConfig};
-use crate::feed::{self, Demand, Feed, Relays, TickRoom};
+use crate::feed::{self, Demand, Feed, Inboxes, Relays, TickRoom};
 use crate::incarnation::Incarnations;
 use crate::record::{IdempotencyKey, KeyState, Outcome, ReadPoint, Record};
 use crate::voter::messages::{News, Pin, ReportDurable, Unchanged};
@@ -95,6 +95,7 @@ pub(crate) struct Shared {
     /// How late the timers of this node's voter have lately fired, on average.
     pub lateness: Mutex<Duration>,
     pub relays: Relays,
+    pub inboxes: Inboxes,
     pub tick_room: TickRoom,
     pub demand: Demand,
     /// The newest commit that this node has heard of.
@@ -162,6 +163,7 @@ impl Log {
             read_delay: OnceLock::new(),
             lateness: Mutex::default(),
             relays: Relays::default(),
+            inboxes: Inboxes::default(),
             demand: Demand::default(),
             leader: watch::Sender::default(),
             contact: Mutex::new(Contact::new()),

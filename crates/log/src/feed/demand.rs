@@ -30,12 +30,14 @@ impl Demand {
         }
     }
 
-    /// Waits until a feed may fetch again that got a tick at `fed_at`.
-    pub(super) async fn rest(&self, fed_at: Instant) {
+    /// Waits until a feed may fetch again that got a tick at `fed_at`. True if it has rested, and no reader has ended that.
+    pub(super) async fn rest(&self, fed_at: Instant, before_rest: impl FnOnce()) -> bool {
         let reader = self.ends_rest.notified();
-        if self.is_unread() {
-            let _ = timeout_at(fed_at + REST, reader).await;
+        if !self.is_unread() {
+            return false;
         }
+        before_rest();
+        timeout_at(fed_at + REST, reader).await.is_err()
     }
 
     fn is_unread(&self) -> bool {

@@ -9,11 +9,13 @@
 //! ```
 //!
 //! Only committed entries are served, so any source is as right as any other, and a slow one is simply
-//! raced against the next. Sources keep nothing about whom they serve.
+//! raced against the next. Sources keep nothing about whom they serve, but for the questions that are open. One of those
+//! may stand for [many](push).
 
 mod demand;
 pub(crate) mod narrow;
 mod patience;
+mod push;
 mod relay;
 mod source;
 mod upstream;
@@ -28,6 +30,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 pub(crate) use self::demand::Demand;
+pub(crate) use self::push::Inboxes;
 pub(crate) use self::relay::Relays;
 pub(crate) use self::source::serve;
 use self::upstream::Upstream;
@@ -67,7 +70,7 @@ impl TickRoom {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Fetch {
     range: ShardId,
     after: Commit,
@@ -174,9 +177,11 @@ impl Feed {
     /// few seconds. Dropping the future loses nothing.
     pub async fn next(&mut self) -> Result<Tick, Trimmed> {
         self.room = None;
+        let mut is_resting = false;
         if let Some(fed_at) = self.rests_from {
-            self.shared.demand.rest(fed_at).await;
+            is_resting = self.shared.demand.rest(fed_at, || self.upstream.subscriber.close()).await;
         }
+        self.upstream.may_subscribe = !is_resting;
         loop {
             let (batch, permit) = match self.upstream.fetch_usual(&self.shared, self.after).await? {
                 Some(batch) => (batch, None),

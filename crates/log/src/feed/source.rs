@@ -6,7 +6,7 @@ use hexad_model::{RaftTerms, Result};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use super::{BATCH_BYTES, Batch, Fetch, FetchKept, FetchReply, HOLD, relay};
+use super::{BATCH_BYTES, Batch, Fetch, FetchKept, FetchReply, HOLD, push, relay};
 use crate::client::Shared;
 use crate::entry::{Slice, slices_of};
 use crate::state::FOUNDING_COMMIT;
@@ -34,7 +34,8 @@ pub(crate) fn serve(shared: &Arc<Shared>) {
             Ok(reply)
         }
     };
-    let own_reply = reply.clone();
+    let (own_reply, pushed_reply) = (reply.clone(), reply.clone());
+    push::serve(shared, move |fetch| pushed_reply(fetch, false));
     shared.env.net.handle(move |_, fetch: Fetch| own_reply(fetch, false));
     shared.env.net.handle(move |_, FetchKept(fetch)| reply(fetch, true));
 }

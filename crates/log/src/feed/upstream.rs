@@ -18,6 +18,7 @@ use hexad_runtime::{Task, TrafficClass};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::patience::{LATE_AFTER, Patience};
+use super::push::Subscriber;
 use super::{Batch, Fetch, FetchKept, FetchReply, HOLD};
 use crate::client::Shared;
 use crate::record::Trimmed;
@@ -50,6 +51,9 @@ pub(super) struct Upstream {
     /// Sources that are asked last, each until its task has seen it catch up.
     left: Vec<(Source, Task<()>)>,
     patience: Patience,
+    /// Whether it may have its best source send batches unasked, while it is current.
+    pub may_subscribe: bool,
+    pub subscriber: Subscriber,
 }
 
 impl Upstream {
@@ -62,6 +66,8 @@ impl Upstream {
             ranking: (0, Vec::new()),
             left: Vec::new(),
             patience: Patience::of_replica(),
+            may_subscribe: false,
+            subscriber: Subscriber::default(),
         }
     }
 
@@ -127,18 +133,30 @@ impl Upstream {
         let traffic_class = if self.is_relay { TrafficClass::Log } else { TrafficClass::Feed };
         let net = &shared.env.net;
         let takes_kept = self.takes_kept;
-        let ask = |(rank, source): (usize, Source)| async move {
-            let layout_version = shared.layouts.current().version;
+        let subscribes = (self.may_subscribe && wait && !takes_kept)
+            && sources.first() == self.ranking.1.first()
+            && sources.first().is_some_and(|best| self.subscriber.is_possible(shared, best.node));
+        if !subscribes {
+            self.subscriber.close();
+        }
+        let mut subscriber = Some(&mut self.subscriber).filter(|_| subscribes);
+        let mut ask = |(rank, source): (usize, Source)| {
+            let (subscriber, layout_version) = (subscriber.take(), shared.layouts.current().version);
             let fetch = Fetch { range, after, wait, group: source.group, layout_version, slice_bytes_max };
-            let reply = if takes_kept {
-                net.try_call_on(traffic_class, source.node, FetchKept(fetch)).await
-            } else {
-                net.try_call_on(traffic_class, source.node, fetch).await
-            };
-            (rank, reply)
+            async move {
+                let reply = match subscriber {
+                    Some(subscriber) => subscriber.fetch(shared, source.node, fetch).await,
+                    None if takes_kept => net
+                        .try_call_on(traffic_class, source.node, FetchKept(fetch))
+                        .await
+                        .map_err(Into::into),
+                    None => net.try_call_on(traffic_class, source.node, fetch).await.map_err(Into::into),
+                };
+                (rank, reply)
+            }
         };
         let mut untried = sources.iter().copied().enumerate();
-        let mut calls: FuturesUnordered<_> = untried.next().map(ask).into_iter().collect();
+        let mut calls: FuturesUnordered<_> = untried.next().map(&mut ask).into_iter().collect();
         let asks_relay = sources.first().is_some_and(|source| source.group.is_some());
         let mut is_gone = false;
         let mut asked_leader =
@@ -151,7 +169,7 @@ impl Upstream {
                 // Queries have just waited out an election, which this source is likely to have caused.
                 () = shared.leader_after(asked_leader.map_or(0, |(_, term)| term)), if asked_leader.is_some() => {
                     asked_leader = None;
-                    calls.extend(untried.next().map(ask));
+                    calls.extend(untried.next().map(&mut ask));
                     continue;
                 }
                 () = lateness(shared, after, wait, patience), if untried.len() > 0 => None,
@@ -165,6 +183,10 @@ impl Upstream {
                             shared.note_fed();
                         }
                         self.patience.note_delivery();
+                        drop(calls);
+                        if rank > 0 {
+                            self.subscriber.give_up();
+                        }
                         // One that is not fresh delivers, but late. The next may do better.
                         self.leave(shared, &sources[..rank + usize::from(!batch.is_fresh)], patience);
                         return Ok(Some(Ok(batch)));
@@ -175,7 +197,7 @@ impl Upstream {
                 Some((_, Err(_))) => {}
                 None => self.patience.note_late(patience),
             }
-            calls.extend(untried.next().map(ask));
+            calls.extend(untried.next().map(&mut ask));
         }
         if is_gone { Err(Trimmed) } else { Ok(None) }
     }
