@@ -59,7 +59,7 @@ pub use query::{Answer, Confirmation, QueryRequest, ReadScope, SnapshotChoice};
 pub use replicas::Replicas;
 pub use status::{NodeState, NodeStatus, ReplicaState, ReplicaStatus};
 pub use update::{
-    Existence, GraphDigest, GraphVersions, Precondition, UpdateRequest, Updated, check_rights, graph_name,
-    writer_name,
+    Existence, GraphDigest, GraphVersions, PendingKey, Precondition, UpdateRequest, Updated, check_rights,
+    graph_name, writer_name,
 };
 pub use write::{Part, Placeholders, Spool, StagedWrite, Step, WriteRequest};

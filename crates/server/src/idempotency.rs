@@ -12,14 +12,16 @@
 //! every later sending of that request gets it again. The key stays free for other requests.
 //! A sending that is under way may commit beside a kept refusal, so that is told only once all of those are withdrawn.
 
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode};
 use futures::TryFutureExt;
+use futures::future::maybe_done;
 use hexad_log::{IdempotencyKey, KeyHold, KeyState, Warrant};
 use hexad_model::{Commit, CommitNumber, Error, GraphRights, NEW_KEY_HEADER, Role};
-use hexad_node::ChangeCounts;
+use hexad_node::{ChangeCounts, PendingKey};
 use hexad_runtime::Task;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::Xxh3Default;
@@ -103,8 +105,12 @@ impl ClientKey {
     }
 
     /// Ties the key to its request. `parts` are its texts in a fixed order; each is hashed with its length.
-    pub async fn for_request(self, parts: &[&[u8]]) -> Result<Option<RequestKey>, Problem> {
-        self.for_request_with(parts, None).await
+    pub fn for_request(
+        self,
+        parts: &[&[u8]],
+    ) -> impl Future<Output = Result<Option<RequestKey>, Problem>> + use<> {
+        let hasher = self.hash(parts);
+        self.for_hashed(hasher, None)
     }
 
     /// As [`ClientKey::for_request`], with `last` parts that are long or compressed, and the server that reads them.
@@ -113,13 +119,27 @@ impl ClientKey {
         parts: &[&[u8]],
         last: Option<(Vec<Contents>, &Server)>,
     ) -> Result<Option<RequestKey>, Problem> {
-        let Some(LookUp { key, state }) = self.0? else { return Ok(None) };
-        let mut hasher = Xxh3Default::new();
+        let hasher = self.hash(parts);
+        self.for_hashed(hasher, last).await
+    }
+
+    /// `None` unless there is a key.
+    fn hash(&self, parts: &[&[u8]]) -> Option<Box<Xxh3Default>> {
+        let mut hasher = matches!(self.0, Ok(Some(_))).then(|| Box::new(Xxh3Default::new()))?;
         for part in parts {
             hasher.update(&(part.len() as u64).to_le_bytes());
             hasher.update(part);
         }
-        let (fingerprint, hasher) = (hasher.digest() & !ABSENT_BIT, Box::new(hasher));
+        Some(hasher)
+    }
+
+    async fn for_hashed(
+        self,
+        hasher: Option<Box<Xxh3Default>>,
+        last: Option<(Vec<Contents>, &Server)>,
+    ) -> Result<Option<RequestKey>, Problem> {
+        let Some((LookUp { key, state }, hasher)) = self.0?.zip(hasher) else { return Ok(None) };
+        let fingerprint = hasher.digest() & !ABSENT_BIT;
         let mut key = RequestKey { owned: key, fingerprint, before_upgrade: None, state: state.await? };
         if let Some((parts, server)) = last {
             let hash = |may_decompress| {
@@ -323,6 +343,28 @@ pub fn contend_once(
         _ => problem,
     };
     write_once(server, key, write.map_err(ask_for_repeat))
+}
+
+/// As [`contend_once`], but `write` begins while the log is still being asked for the `key`. It must have no effect until it is
+/// given that key, which it never is if the request is a repeat. Nor does its outcome count then.
+pub async fn contend_once_early<Write: Future<Output = Result<Written, Problem>>>(
+    server: &Server,
+    key: impl Future<Output = Result<Option<RequestKey>, Problem>>,
+    write: impl FnOnce(PendingKey) -> Write,
+) -> Result<Written<CommitNumber>, Problem> {
+    let (release, pending) = PendingKey::new();
+    let (mut key, mut write) = (pin!(key), pin!(maybe_done(write(pending))));
+    let key = tokio::select! {
+        biased;
+        key = &mut key => key,
+        () = &mut write => key.await,
+    }?;
+    let rest = async {
+        release(key.as_ref().map(|key| key.for_log(false)));
+        write.as_mut().await;
+        write.take_output().expect("it has completed")
+    };
+    contend_once(server, key.as_ref(), rest).await
 }
 
 /// Runs `write`, unless its `key` shows that it has been committed before. The result has the commit's number for clients.

@@ -6,7 +6,7 @@ use axum::body::Body;
 use axum::http::request::Parts;
 use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Response};
-use hexad_node::{UpdateRequest, Updated, check_rights};
+use hexad_node::{PendingKey, UpdateRequest, Updated, check_rights};
 use hexad_plan::RowOrder;
 use hexad_sparql::{Operation, Update, parse_query_within, parse_update_within};
 use spargebra::algebra::QueryDataset;
@@ -14,12 +14,15 @@ use tokio::time::Instant;
 
 use crate::access::Client;
 use crate::answer::{self, Question};
-use crate::idempotency::{ClientKey, Written, contend_once};
+use crate::idempotency::{ClientKey, Written, contend_once_early};
 use crate::parameters::{self, Parameters};
 use crate::plans::with_dataset;
 use crate::room::Room;
 use crate::running::{Job, Kind};
 use crate::{Problem, Role, Server, body, conditions, description, inference, outbound, prefixes};
+
+/// A longer update is not parsed until its key shows that it is no repeat.
+const EARLY_TEXT_BYTES_MAX: usize = 1 << 20;
 
 pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Response, Problem> {
     let client = Client::of(head);
@@ -105,8 +108,11 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
                 // The log keeps fingerprints, so those of updates without the flag must never change.
                 let kind = if allow_loss { "update with allow-loss" } else { "update" };
                 let kind = kind.to_owned() + &inference::fingerprint(inference.as_ref());
-                let key = key.for_request(&[&kind, &graphs, &text].map(String::as_bytes)).await?;
-                let write = async {
+                let key = key.for_request(&[&kind, &graphs, &text].map(String::as_bytes));
+                let write = async |key: PendingKey| {
+                    if text.len() > EARLY_TEXT_BYTES_MAX {
+                        key.get().await;
+                    }
                     let base = server.sparql_iri.clone();
                     let (mut update, room) =
                         prefixes::parse(&server, &client, (text, room), move |text, reserve| {
@@ -121,17 +127,19 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
                     check_rights(&update, &client.graphs)?;
                     client.warrant.check_expiry()?;
                     client.warrant.check(&server.node.log().layout())?;
+                    if update.operations.iter().any(|it| matches!(it, Operation::Load { .. })) {
+                        key.get().await;
+                    }
                     let (loaded, unmapped_keys) =
                         outbound::load_documents(&server, &client.name, &mut update, deadline).await?;
-                    let key = key.as_ref().map(|key| key.for_log(false));
                     let rooms = [room, loaded];
-                    let request = answer::update_request(&job, &client, update, &rooms, key);
+                    let request = answer::update_request(&job, &client, update, &rooms, None);
                     let request =
                         UpdateRequest { union_default_graph: is_union, allow_loss, inference, ..request };
-                    let Updated { commit, counts, .. } = server.node.update_graph(request, None).await?;
+                    let Updated { commit, counts, .. } = server.node.update_with_key(request, key).await?;
                     Ok(Written { commit, was_graph_absent: false, counts, unmapped_keys })
                 };
-                Ok(contend_once(&server, key.as_ref(), write).await?.into_response())
+                Ok(contend_once_early(&server, key, write).await?.into_response())
             };
             Ok(Box::pin(answer::write(server, &job, work)).await)
         }

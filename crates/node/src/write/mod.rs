@@ -44,6 +44,9 @@ const LOOK_UP_PARTS: usize = 8;
 const COMMIT_WAITS_MAX: usize = 200;
 const COMMIT_WAIT: Duration = Duration::from_millis(5);
 
+/// A write's first look-up, and the last erasure before it.
+pub(crate) struct LookedUp(Result<Found>, Commit);
+
 fn conflict() -> Error {
     Error::Conflict("what the update read has changed".into())
 }
@@ -70,17 +73,42 @@ impl Node {
     /// The commit, and the ids of the request's terms. They are empty if an earlier copy of its record made it, and `None`
     /// if another sending of its key may have, which may have changed other quads.
     pub(crate) async fn commit(&self, request: &WriteRequest) -> Result<(Commit, Option<Vec<Id>>)> {
-        let terms = request.terms.terms();
-        self.check_look_up_fits(terms)?;
+        self.commit_after(request, None).await
+    }
+
+    /// For [`Node::commit_after`]. It changes nothing.
+    pub(crate) async fn look_up_ahead(&self, request: &WriteRequest) -> Option<LookedUp> {
+        self.check_look_up_fits(request.terms.terms()).ok()?;
+        let erased_at = self.log().layout().purge.erased_at;
+        Some(LookedUp(self.find_terms_of(request, 0, erased_at).await, erased_at))
+    }
+
+    async fn find_terms_of(
+        &self,
+        request: &WriteRequest,
+        at_least: Commit,
+        erased_at: Commit,
+    ) -> Result<Found> {
+        self.write_steps.clone().time("terms", self.dictionary.look_up(request, at_least, erased_at)).await
+    }
+
+    /// As [`Node::commit`], for a request whose terms may have been `looked_up`.
+    pub(crate) async fn commit_after(
+        &self,
+        request: &WriteRequest,
+        mut looked_up: Option<LookedUp>,
+    ) -> Result<(Commit, Option<Vec<Id>>)> {
+        self.check_look_up_fits(request.terms.terms())?;
         let (mut at_least, mut stale_look_ups) = (0, 0);
-        let mut erased_at = self.log().layout().purge.erased_at;
+        let mut erased_at = looked_up.as_ref().map_or(self.log().layout().purge.erased_at, |it| it.1);
         let mut seat = None;
         let mut hidden = self.may_hide_conflicts(request).then(Vec::new);
         // Each round looks up at a later commit than the one before, and the deadline bounds them.
         loop {
-            let began = Instant::now();
-            let mut found = self.dictionary.look_up(request, at_least, erased_at).await?;
-            self.write_steps.note("terms", began);
+            let mut found = match looked_up.take() {
+                Some(LookedUp(found, _)) => found?,
+                None => self.find_terms_of(request, at_least, erased_at).await?,
+            };
             if stale_look_ups >= STALE_LOOK_UPS_MAX {
                 self.number_in_parts(request, &mut found, stale_look_ups).await?;
             }
