@@ -26,10 +26,13 @@ use super::addresses::Source;
 use super::forks::Claim;
 use super::frame::FrameReader;
 use super::outbound::{Outbound, SILENCE_MAX};
-use super::{Answered, Door, Reader, Shared, Stream, Writer, handshake};
+use super::{Answered, Door, Reader, Shared, Stream, TrafficClass, Writer, handshake};
 
 /// How long a dial, or an address, has to itself.
 const DIAL_GAP: Duration = Duration::from_secs(1);
+/// A small cluster dials this often for the log's sake. Otherwise an outage could end a second later on one node than on another.
+const URGENT_DIAL_GAP: Duration = Duration::from_millis(250);
+const URGENT_NODES_MAX: usize = 48;
 /// Linux sends a lost SYN again after 1, 2, 3 and 4 s, or before version 6.5 after 1 and 3 s. A longer wait would
 /// delay the news that a shard is cut off.
 const DIAL_TIME_MAX: Duration = Duration::from_millis(4_500);
@@ -158,10 +161,13 @@ impl<'a> Opener<'a> {
 
     async fn dial(&self, connection: &Outbound, address: Option<String>) -> io::Result<Handshake<'a>> {
         let (network, &Outbound { peer, traffic_class, .. }) = (self.network, connection);
+        let is_urgent =
+            traffic_class == TrafficClass::Control && network.addresses.nodes() <= URGENT_NODES_MAX;
+        let gap = if is_urgent { URGENT_DIAL_GAP } else { DIAL_GAP };
         let mut dials = FuturesUnordered::new();
         let Answered { stream, probing } = loop {
             dials.push(network.dialer.dial(peer, address.clone(), traffic_class));
-            if let Ok(Some(outcome)) = timeout(DIAL_GAP, dials.next()).await {
+            if let Ok(Some(outcome)) = timeout(gap, dials.next()).await {
                 break outcome?;
             }
         };
