@@ -24,7 +24,7 @@ pub struct StoreProgress {
 }
 
 /// All that a node holds. A replica of which it names no store is marked.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub process_id: u32,
     pub stores: BTreeMap<ShardId, StoreProgress>,

@@ -34,6 +34,8 @@ pub(super) struct Bases {
     heard_at: BTreeMap<NodeId, Instant>,
     /// The nodes whose latest report has not been acted on.
     unread: BTreeSet<NodeId>,
+    /// The end of the log when each node's latest report came.
+    reported_at: BTreeMap<NodeId, Commit>,
     /// How far the log could be trimmed if the bases allowed it.
     pub wanted_for_trimming: Commit,
     /// For each zone, the commit that its replicas are to sync at once, because somebody waits for the base.
@@ -186,6 +188,7 @@ fn is_free_to_leave(state: &State, zone: &str, released_at: Commit) -> bool {
 impl Voter {
     /// Keeps a node's report for the next tick, and answers with what is committed.
     pub(super) fn take_report(&mut self, node: NodeId, report: Report) -> Option<Standing> {
+        let last = self.last().index;
         let (leader, state) = (self.leader.as_mut()?, self.state.as_ref()?);
         let name = state.layout.placement.zone_of(node)?;
         let record = state.zones.node(node)?;
@@ -194,8 +197,12 @@ impl Voter {
             Condition::Sound(store) if is_recorded => Some((shard, store)),
             _ => None,
         });
+        // A repetition in an idle cluster would only make the next tick go through all members again.
+        let is_log_same = leader.bases.reported_at.insert(node, last) == Some(last);
+        if !is_log_same || leader.bases.reports.get(&node) != Some(&report) {
+            leader.bases.unread.insert(node);
+        }
         leader.bases.reports.insert(node, report);
-        leader.bases.unread.insert(node);
         leader.bases.heard_at.insert(node, Instant::now());
         Some(Standing {
             is_recorded,
@@ -254,6 +261,7 @@ impl Voter {
         );
         let Some(bases) = self.leader.as_mut().map(|leader| &mut leader.bases) else { return };
         bases.reports.retain(|&node, _| state.zones.node(node).is_some());
+        bases.reported_at.retain(|node, _| bases.reports.contains_key(node));
         bases.free_to_leave.clear();
         for (node, zone, released_at) in released_nodes(state) {
             if is_free_to_leave(state, zone, released_at) {

@@ -32,6 +32,8 @@ const CLEARS_SHARE: usize = 4;
 const REPORT_GAP_MAX: Duration = Duration::from_secs(1);
 /// But in a large cluster that commits nothing, it repeats itself only this often. The leader misses it after five seconds.
 const IDLE_REPORT_GAP: Duration = Duration::from_secs(3);
+/// And this often if all that has changed is how far its stores have applied.
+const BUSY_REPORT_GAP: Duration = Duration::from_secs(2);
 /// While writes may be waiting for its next report, it starts with this gap, and slows down if nothing comes of it.
 const REPORT_GAP_MIN: Duration = Duration::from_millis(30);
 /// A node counts as short of room for this long after a copy has found none, which covers the pause before the next try.
@@ -52,10 +54,14 @@ pub(super) async fn keep_reporting(shared: Arc<Shared>) {
         }
         let is_short = shared.is_short_of_room() || base_moved_at.elapsed() > LAG_MAX;
         let (log, now) = (&shared.log, Instant::now());
-        let news = (stores.clone(), is_short, log.known_commit(), log.status().term);
+        let durable = Vec::from_iter(stores.iter().map(|(&shard, it)| (shard, it.id, it.durable)));
+        let (news, progress) = ((durable, is_short, log.status().term), (stores.clone(), log.known_commit()));
         let is_repetition = log.layout().placement.is_large()
             && !log.awaits_base()
-            && settled.as_ref().is_some_and(|(said, at)| *said == news && now < *at + IDLE_REPORT_GAP);
+            && settled.as_ref().is_some_and(|(said, reached, at)| {
+                *said == news
+                    && now < *at + if *reached == progress { IDLE_REPORT_GAP } else { BUSY_REPORT_GAP }
+            });
         let is_answered = is_repetition || log.report_stores(stores.clone(), is_short).await;
         let standing = shared.log.standing();
         if standing.base > before.base || !shared.log.awaits_base() {
@@ -64,7 +70,7 @@ pub(super) async fn keep_reporting(shared: Arc<Shared>) {
         replicas.iter().for_each(|replica| flush_if_awaited(replica, &standing));
         let is_settled = is_answered && standing.is_recorded && !is_awaited(&stores, &standing);
         if !is_repetition {
-            settled = is_settled.then_some((news, now));
+            settled = is_settled.then_some((news, progress, now));
         }
         gap = match (is_settled, standing == before) {
             (true, _) => REPORT_GAP_MAX,
