@@ -621,3 +621,7 @@ and a deposed leader's entries could count. The rule for each shard is that read
 
 It took a restriction or a step of a hierarchy from whichever graph was asked, and followed blank classes, as the product did. Both [were wrong](reasoning.md#whole-or-not-at-all).
 It now takes them only from the axioms' graph. The generator also draws the half-applied kinds, so each seed gives other data. The comparison of all rows is unchanged.
+
+## Ticks that are pushed
+
+`replicas_that_nobody_reads_take_few_ticks_and_a_reader_waits_for_no_rest` counted a replica's ticks by the messages that it sent. A replica that is read [no longer asks for each](feeds-and-look-ups-at-width.md#pushed-ticks), so it counts those that it receives, with the same limits.

@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 
 use hexad_log::{Feed, Log, LogConfig, Record, ShardEvent, Trimmed, Write};
 use hexad_model::{Commit, Error, NodeId, Placement, Quad, Shard, ShardChanges, ShardId, Side};
-use hexad_runtime::{Env, sim};
+use hexad_runtime::Env;
+use hexad_runtime::sim::{self, World};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{ALL_BUCKETS, Cluster, SECOND, insert, placement, quad};
+use crate::cluster::{ALL_BUCKETS, Cluster, SECOND, insert, inserted_by, placement, quad};
 
 fn bulky(batch: u64) -> Write {
     Write { inserts: (0..1000).map(|number| quad(batch * 1000 + number)).collect(), ..Write::default() }
@@ -205,14 +206,14 @@ fn replicas_that_nobody_reads_take_few_ticks_and_a_reader_waits_for_no_rest() {
         let cluster = Cluster::start(world, 75, 3).await;
         let mut replicas = follow_everywhere_with(&cluster, Feed::rest_while_unread);
         sleep(10 * SECOND).await;
-        let sent = |node| cluster.nodes[&node].0.net.traffic().messages_sent;
-        let (before, mut commit) = ([18, 19].map(sent), 0);
+        let received = |node| cluster.nodes[&node].0.net.traffic().messages_received;
+        let (before, mut commit) = ([18, 19].map(received), 0);
         for number in 0..100 {
             cluster.log(19).note_reader();
             commit = cluster.write(0, insert(number)).await;
             sleep(SECOND / 100).await;
         }
-        let (unread, read) = (sent(18) - before[0], sent(19) - before[1]);
+        let (unread, read) = (received(18) - before[0], received(19) - before[1]);
         assert!(unread < 30 && read >= 90, "{unread} and {read} messages");
 
         for number in 100..110 {
@@ -222,5 +223,82 @@ fn replicas_that_nobody_reads_take_few_ticks_and_a_reader_waits_for_no_rest() {
             assert!(started.elapsed() < SECOND / 50);
             commit = cluster.write(0, insert(number)).await;
         }
+    });
+}
+
+#[test]
+fn a_replica_that_keeps_up_seldom_asks_for_a_tick() {
+    for nodes in [21, 75] {
+        sim::run(1, async |world| {
+            let cluster = Cluster::start(world, nodes, 3).await;
+            let mut replicas = follow_everywhere(&cluster);
+            sleep(10 * SECOND).await;
+            let before = cluster.nodes[&18].0.net.traffic().messages_sent;
+            for number in 0..200 {
+                let commit = cluster.write(0, insert(number)).await;
+                replicas[18].wait_for(|&through| through >= commit).await.unwrap();
+            }
+            let sent = cluster.nodes[&18].0.net.traffic().messages_sent - before;
+            assert!(sent < 40, "{sent} messages for 200 ticks");
+        });
+    }
+}
+
+#[test]
+fn pushed_ticks_have_no_gap_or_repeat_while_connections_break_and_the_replica_dawdles() {
+    for seed in sim::seeds(0..6) {
+        sim::run(seed, async |world| {
+            let cluster = Cluster::start(world, 6, 3).await;
+            let (world, random) = (&cluster.world, cluster.world.random());
+            let write = async {
+                for number in 0..600 {
+                    cluster.write(0, insert(number)).await;
+                }
+            };
+            let strike = async {
+                loop {
+                    let voter = random.below(3) as NodeId;
+                    [World::cut, World::cut_calls][random.below(2) as usize](world, voter, 4);
+                    sleep(random.duration(SECOND / 100, 4 * SECOND)).await;
+                    world.heal();
+                    sleep(SECOND / 2).await;
+                }
+            };
+            let follow = async {
+                let (mut feed, mut quads) = (cluster.log(4).follow(ALL_BUCKETS, 0), Vec::new());
+                while quads.len() < 600 {
+                    quads.extend(feed.next().await.unwrap().events.iter().flat_map(|it| inserted_by(&it.1)));
+                    if random.chance(0.05) {
+                        sleep(random.duration(SECOND / 100, SECOND)).await;
+                    }
+                }
+                quads
+            };
+            tokio::select! {
+                biased;
+                ((), quads) = async { tokio::join!(biased; write, follow) } => {
+                    assert_eq!(quads, Vec::from_iter((0..600).map(quad)), "seed {seed}")
+                }
+                () = strike => {}
+                () = sleep(120 * SECOND) => panic!("the feed of seed {seed} is stuck"),
+            }
+        });
+    }
+}
+
+#[test]
+fn a_replica_that_no_source_can_dial_goes_back_to_asking() {
+    sim::run(1, async |world| {
+        let cluster = Cluster::start(world, 6, 3).await;
+        (0..3).for_each(|voter| cluster.world.cut_calls(voter, 4));
+        let (mut replicas, mut late) = (follow_everywhere(&cluster), 0);
+        for number in 0..100 {
+            let (commit, began) = (cluster.write(0, insert(number)).await, Instant::now());
+            cluster.log(4).expect(commit);
+            replicas[4].wait_for(|&through| through >= commit).await.unwrap();
+            late += u32::from(began.elapsed() >= SECOND / 70);
+            sleep(SECOND / 20).await;
+        }
+        assert!(late <= 10, "{late} of 100 ticks were late");
     });
 }

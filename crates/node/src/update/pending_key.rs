@@ -33,3 +33,46 @@ impl PendingKey {
         }
     }
 }
+
+#[test]
+fn data_is_looked_up_before_its_key_is_known_and_nothing_is_appended() {
+    use std::time::Duration;
+
+    use tokio::time::{Instant, timeout};
+
+    use crate::testing::{TestCluster, TestConfig, count_rows};
+
+    const DELAY: Duration = Duration::from_millis(20);
+    hexad_runtime::sim::run(1, async |world| {
+        let cluster = TestCluster::start_with(&world, TestConfig::with_three_voters(6)).await;
+        world.fix_delay(DELAY);
+        let node = cluster.node(cluster.leader().unwrap());
+        let request = |text: String| super::UpdateRequest {
+            id: 1,
+            update: hexad_sparql::parse_update(&text, None).unwrap(),
+            key: None,
+            precondition: None,
+            rights: hexad_model::GraphRights::all(),
+            union_default_graph: false,
+            allow_loss: false,
+            inference: None,
+            client: "test".into(),
+            deadline: Instant::now() + 1000 * DELAY,
+            held_bytes: 0,
+        };
+        let data = String::from_iter((0..20).map(|it| format!("<x:{it}> <x:p> 1 . ")));
+        let copy = "INSERT { ?s <x:q> ?o } WHERE { ?s <x:p> ?o }".to_owned();
+        for (text, pattern) in [(format!("INSERT DATA {{ {data} }}"), "?s <x:p> ?o"), (copy, "?s <x:q> ?o")] {
+            let (release, key) = PendingKey::new();
+            let mut update = node.update_with_key(request(text), key);
+            assert!(timeout(50 * DELAY, &mut update).await.is_err());
+            assert_eq!(count_rows(&node, pattern).await, 0);
+            let began = Instant::now();
+            release(Some(IdempotencyKey::new(pattern, 0)));
+            update.await.unwrap();
+            // Raft's two round trips take four delays, and a look-up would take two more.
+            assert!(pattern.contains('q') || began.elapsed() < 6 * DELAY, "{:?}", began.elapsed());
+            assert_eq!(count_rows(&node, pattern).await, 20);
+        }
+    });
+}
