@@ -228,7 +228,7 @@ impl Dictionary {
                 LookUp { shard: shard.id, at_least: question.at_least, terms: part.terms(question) };
             let replicas = self.peers.preferred_replicas(placement, shard, &self.zone);
             let usual = self.peers.first_answer(&replicas, request.clone(), part.work());
-            let spare = self.ask_second(&replicas, &request);
+            let spare = |rank| self.ask_spare(replicas.get(rank), &request);
             let reply = self.slow_replicas.race(placement.shards().len(), part.work(), usual, spare).await;
             let reply =
                 reply.map_err(|failures| self.all_failed(&format!("shard {}", shard.id), failures))?;
@@ -243,13 +243,13 @@ impl Dictionary {
         Ok(self.gather(question, found, try_join_all(calls).await?))
     }
 
-    /// The answer of the second of `nodes`. Whether a writer must pause is left to the usual order of asking.
-    async fn ask_second<M: Message<Reply = Found> + Clone>(
+    /// The answer of `node`, if there is one. Whether a writer must pause is left to the usual order of asking.
+    async fn ask_spare<M: Message<Reply = Found> + Clone>(
         &self,
-        nodes: &[NodeId],
+        node: Option<&NodeId>,
         request: &M,
     ) -> Option<Found> {
-        self.net.call(*nodes.get(1)?, request.clone()).await.ok().filter(|found| found.pause.is_zero())
+        self.net.call(*node?, request.clone()).await.ok().filter(|found| found.pause.is_zero())
     }
 
     /// If `reply` asks for a pause, asks the replicas after the first as well, and gives the reply that asks for
@@ -312,7 +312,7 @@ impl Dictionary {
     ) -> Result<Found, Vec<Error>> {
         // The relay may itself have to ask a second replica.
         let usual = self.peers.first_answer(nodes, request.clone(), work + self.peers.timeout());
-        self.slow_relays.race(shards, work, usual, self.ask_second(nodes, &request)).await
+        self.slow_relays.race(shards, work, usual, |rank| self.ask_spare(nodes.get(rank), &request)).await
     }
 
     /// A replica that is only outrun, or late, is worth waiting for.
