@@ -625,3 +625,6 @@ It now takes them only from the axioms' graph. The generator also draws the half
 ## Ticks that are pushed
 
 `replicas_that_nobody_reads_take_few_ticks_and_a_reader_waits_for_no_rest` counted a replica's ticks by the messages that it sent. A replica that is read [no longer asks for each](feeds-and-look-ups-at-width.md#pushed-ticks), so it counts those that it receives, with the same limits.
+
+`the_relays_leave_a_frozen_voter_before_their_replicas_leave_them` allowed the busiest node a tenth of all messages. That node is a relay, which sends 1,003 a second whether it is asked or not.
+Its replicas' 7,000 or so requests went, which left 9,699 in all, and the test failed. It now allows 1,100, where the tenth was about 1,700 by that arithmetic. Its seed, fault and times are unchanged.

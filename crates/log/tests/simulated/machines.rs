@@ -116,7 +116,8 @@ fn a_frozen_machine_holds_up_no_feed_of_another() {
 fn the_relays_leave_a_frozen_voter_before_their_replicas_leave_them() {
     let frozen = with_frozen("a follower's machine", |machine, leaders| machine == (leaders + 2) % 5);
     assert!(frozen.feed < 100 * MILLISECOND && frozen.snapshot < 50 * MILLISECOND);
-    assert!(frozen.messages_of_busiest < frozen.messages / 10);
+    // A relay sends 40 ticks a second to each of 24 replicas.
+    assert!(frozen.messages_of_busiest < 1_100);
 }
 
 #[test]
