@@ -25,7 +25,7 @@ The profile of 201 nodes under writes has no peak. The kernel takes a third and 
 | option | |
 | --- | --- |
 | Feed only the shards that a round touches. | Three writes touch nearly all, and the rest must still hear that there is nothing. |
-| Have relays push, with no request for each tick. | It would halve the feeds' messages under any load, but wakes each replica as often. It needs flow control and a new message. Not built. |
+| Have relays push, with no request for each tick. | It would halve the feeds' messages under any load, but wakes each replica as often. It needs flow control and a new message. [Built later](#pushed-ticks). |
 | **Let a replica that nobody has read for 3 s fetch four times a second.** | The first reader ends its rest, and waits one round trip to the relay. |
 
 201 nodes with bands on four cores, with 25,000 triples/s and no queries, beyond what they use when idle. It is one run of 12 s each, and the later build has other changes too.
@@ -38,6 +38,54 @@ The profile of 201 nodes under writes has no peak. The kernel takes a third and 
 So the targets, half the messages and 0.42 of the CPU, are **missed**, and 399 nodes were not run.
 
 **This saves nothing where queries keep every replica busy,** as the main job does at full size. There only pushing, or longer rounds, would help.
+
+## Pushed ticks
+
+Counted by type on 201 nodes, with 48 writes a second and enough queries to keep the feeds awake, a write took 157 messages for feeds, 96 for shards' look-ups, 26 for relays' look-ups, 13 for Raft, 8 for reports and 4 for itself and its key.
+
+So one call now stands for up to 64 fetches or 96 KiB, whose answers come one way. That budget is the only flow control. Each answer names the commit that it follows, so a lost or overtaken one costs a plain fetch, and the race against a late source is unchanged.
+Pushes take the queries' connections, since those of the log would wake a control thread first. Relays still ask their voters, which is a twelfth of the feeds' messages.
+
+The first plan was to stop pushing for 10 s after any lost race. But one race in twenty is lost by design, so it takes three subscriptions in a row that bring nothing.
+
+| | polled | pushed |
+| --- | --- | --- |
+| messages that a replica sends for 200 ticks, simulated | over 200 | under 40 |
+| 75 nodes on six cores, three runs in turn: all messages for each write, with those of 40 look-ups a second | 232, 245, 240 | 191, 197, 191 |
+| their CPU for each write, ms | 73, 76, 80 | 69, 70, 73 |
+
+The second build also had the next section's change, and fewer reports. The machine had a load of 200, which is why so few nodes cost so much.
+
+| not built | why |
+| --- | --- |
+| Join the look-ups of several writes at a relay. | A relay gets a write every 30 ms and is done with it in a few. Joining would mean waiting. |
+| Let the leader or a cache settle new terms. | They know the terms of the last minutes. Only a shard knows that no load has brought one. |
+| Feed a replica only when a query asks. | At the main job's rate a replica gets about as many tasks as ticks, and each would wait a round trip. |
+
+## The key beside the terms
+
+An update is parsed, and `INSERT DATA` and `DELETE DATA` look their terms up, while the log is asked for the key. Whatever could be seen from outside waits for the answer: an append, a `LOAD`, a `SERVICE`. A repeat's work is dropped.
+That saves one of five round trips, which was 5 ms of 84 on 399 machines. Sending the write without asking would save two messages more, but the leader would have to tell a kept refusal of this request from another's.
+
+## Late look-ups
+
+Hedging the slowest twentieth does not reach calls that stall for a tenth of the time, as on machines whose host takes their cores. And among a hundred calls, a second replica is often late too.
+A call is now late after 2.5 times the median, unless that would hedge over a fifth, and a third replica is asked after as long again.
+
+| a model of 100 calls of 2 to 3 ms: the slowest's median; p99; calls | the twentieth | now |
+| --- | --- | --- |
+| 1% stall for 10 to 80 ms | 5; 7; 101 | 8; 10; 101 |
+| 10% do | 53; 79; 105 | **15; 53; 111** |
+| none, but times are exponential around 4 ms | 14; 20; 105 | 12; 19; 111 |
+
+**The floor under stalls.** If each node stalls for 20 to 200 ms during 1% of the time, about 2.6% of writes meet a stall of their entry node or of the leader. Nothing can go round either within 200 ms.
+By arithmetic the p99 is then 77 ms above a usual write, so 0.6 of 7c73128f's 150 ms would need a usual write of 13 ms. Rounds are 25 ms apart at this size.
+
+## Reports
+
+A node of a large cluster that has only applied more commits reports every 2 s, and not every second. The leader no longer goes through all members for a report that repeats the last.
+On 201 idle nodes the leader's messages were 225 a second for Raft and its clock, 200 for statuses, 180 for reports and a few for feeds, and it took 0.03 to 0.04 cores with no peak in its profile. The second change did not move that.
+**The target of 0.02 on 399 nodes is missed.** It would take statuses and reports that go through relays.
 
 ## One client's refusals (I34)
 

@@ -50,6 +50,12 @@ The note now begins again after 2,048 records and not 4,096, so as often as befo
 - **A snapshot's round waits 0.9 s longer once a voter has come back.** A connection that is given up just before a cut heals is dialled again only a second later, which by reading left a round of 4 s no time for the election.
   `the_backlog_of_an_outage_is_soon_answered_…` failed with one of ten seeds at e7d4d146, and with three of seven later. Now one of those seven fails, at a later line: a query that came after the outage got an error, which is not explained.
 
+**Both were mended later.** A query that has waited for less than an outage starts as soon as one of the backlog's turns is free, and otherwise waits as before. So the rule needs no count of queries, and the test with two, which waits 2 s, holds.
+With seven syncs and that rule, a killed leader stopped reads for 0.46, 0.52, 0.39 and 0.43 s with syncs of 30 ms, and four times for 0.93 to 0.94 s with 100 ms. That is `scripts/failover-time` on six nodes and six cores.
+
+The unexplained error was a 429 for a backlog. The test takes the outage to be over when node 1 reaches the log, but another node's dial was not repeated for up to a second, so its queries still waited.
+Clusters of up to 48 nodes now repeat a control connection's dial four times a second. Both seeds of eight that failed then pass.
+
 ## A query
 
 An answer waited for a sync of the newest commit that its node had *heard of*. It needs only the snapshot that it shows, which is older: a node hears of a commit two syncs before a majority has noted it.
@@ -87,7 +93,6 @@ Five syncs and the lease make 0.8 s at 100 ms, and the rest was not traced. Befo
 
 ## What remains
 
-- **The key's round trip.** A write could look its terms up meanwhile, but it must not be appended, or fetch a document, before the answer. That needs a gate between `server` and `node::write`.
 - **Raft's second round trip** could be half of one if the followers told each other what they have synced. That is 30 messages a round in place of 10.
 
 **Tests.** log: `one_record_notes_entries_and_their_commit_and_then_damage_to_them_shows`, and `nor_is_it_if_entries_are_noted_with_their_commit`, which cuts the power at every write of random logs.
