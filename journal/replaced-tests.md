@@ -628,3 +628,6 @@ It now takes them only from the axioms' graph. The generator also draws the half
 
 `the_relays_leave_a_frozen_voter_before_their_replicas_leave_them` allowed the busiest node a tenth of all messages. That node is a relay, which sends 1,003 a second whether it is asked or not.
 Its replicas' 7,000 or so requests went, which left 9,699 in all, and the test failed. It now allows 1,100, where the tenth was about 1,700 by that arithmetic. Its seed, fault and times are unchanged.
+
+`a_load_waits_until_a_new_zone_has_every_shard` demanded that the zone which missed a load cannot recover it. With 2 of 25 seeds that zone has now fetched the file, in 10 ms, before the load is answered.
+It may now recover the load only if that file is on its disk. The other two zones must, as before.
