@@ -22,6 +22,14 @@ const PIECES_MAX: usize = 3;
 /// About what it costs to list a cell's term, and to put its text in place.
 const COST_PER_CELL: Duration = Duration::from_nanos(50);
 
+/// From so many shards on, a piece mostly waits for the network, and takes no core meanwhile.
+const WIDE_SHARDS_MIN: f64 = 8.0;
+const TERM_BYTES_GUESSED: usize = 32;
+
+fn is_wide(context: &Context) -> bool {
+    context.shards() as f64 >= context.worker.tuned(WIDE_SHARDS_MIN)
+}
+
 /// A piece that is being fetched. Dropping it stops the work.
 pub(super) struct Ahead {
     outcome: Task<Result<(Batch, AnswerRows, Terms, Usage)>>,
@@ -31,7 +39,16 @@ pub(super) struct Ahead {
 impl Ahead {
     /// How many pieces may be on their way at once.
     pub fn count_max(context: &Context) -> usize {
-        if context.header.takes_turns { 0 } else { PIECES_MAX.min(context.worker.env.cpu.cores() - 1) }
+        match () {
+            () if context.header.takes_turns => 0,
+            () if is_wide(context) => PIECES_MAX,
+            () => PIECES_MAX.min(context.worker.env.cpu.cores() - 1),
+        }
+    }
+
+    /// What the text of a first piece is taken to be, where it pays to ask for the next ones before that has come.
+    pub fn first_text_bytes(context: &Context, rows: &Batch, columns: &[Var]) -> Option<usize> {
+        is_wide(context).then(|| rows.len * columns.len() * TERM_BYTES_GUESSED)
     }
 
     /// Gives the `rows` back if they are few, or if there is not ample memory for as much text as the last piece had.

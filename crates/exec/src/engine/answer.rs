@@ -98,6 +98,9 @@ fn with_text<'a>(
                     let empty = || Arc::new(RecurringText::new(context.grant()).into());
                     context.recurring_text.lock().get_or_insert_with(empty);
                 }
+                if rows_so_far == 0 {
+                    text_bytes = Ahead::first_text_bytes(context, &rows, columns);
+                }
                 rows_so_far += rows.len;
                 match text_bytes.filter(|_| !wants_ids.load(Relaxed) && Ahead::count_max(context) > 0) {
                     Some(bytes) => match Ahead::start(context, rows, columns, bytes)? {

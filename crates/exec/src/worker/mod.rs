@@ -16,6 +16,7 @@ mod known_copies;
 mod opening;
 mod origins;
 mod overlay;
+mod packed;
 mod parallel;
 mod recurring;
 mod small_graphs;
@@ -219,6 +220,7 @@ impl Worker {
             Ok(())
         });
         class_copies::serve(&worker);
+        packed::serve(&worker);
         edge_copies::serve(env);
         env.tasks.spawn_essential(worker.clone().sweep()).detach();
         Ok(worker)

@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use hexad_model::{Commit, Error, Id, Inline, Result, TermList, TermRef};
 use hexad_plan::Var;
+use hexad_runtime::Message;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::Context;
+use super::packed::PackedTermsOf;
 use crate::budget::Grant;
 use crate::operator::{Site, Terms};
 use crate::physical::ShardIndex;
@@ -37,6 +39,8 @@ const REQUEST_BUCKETS: usize = 64;
 const COST_PER_TERM: Duration = Duration::from_nanos(500);
 /// Each star may be a read of the disk. The dictionaries share the reads for more terms among their disks and their blocks.
 const STAR_TERMS_MAX: usize = 4096;
+/// Fewer fit in a packet or two as they are.
+const PACKED_TERMS_MIN: f64 = 128.0;
 /// Marks a place that is still a position in a request. No list has so many terms.
 const REQUESTED: u32 = 1 << 31;
 
@@ -260,16 +264,31 @@ impl Context {
             let ids = Batch::blank(ids.len()).bind([(0, ids.clone())]);
             (shard, TermsOf { target: self.header.target(shard, priority), ids, max_bytes })
         };
-        let mut calls = Vec::new();
+        let is_packed = self.worker.env.net.format().get() >= PackedTermsOf::SINCE;
+        let packed_terms_min = self.worker.tuned(PACKED_TERMS_MIN) as usize;
+        let (mut plain_calls, mut packed_calls) = (Vec::new(), Vec::new());
         for of_turn in wanted.chunks(shards) {
-            calls.push(
-                self.call_each((0..).zip(of_turn).filter(|(_, ids)| !ids.is_empty()).map(ask).collect()),
-            );
+            let mut plain = Vec::from_iter((0..).zip(of_turn).filter(|(_, ids)| !ids.is_empty()).map(ask));
+            // All or none of those for other nodes, so that they still share the heads of their cells.
+            let is_packed = is_packed
+                && plain.iter().any(|(shard, it)| it.ids.len >= packed_terms_min && !self.is_here(*shard));
+            let packed = plain.extract_if(.., |(shard, _)| is_packed && !self.is_here(*shard));
+            packed_calls.push(self.call_each(packed.map(|(shard, it)| (shard, PackedTermsOf(it))).collect()));
+            plain_calls.push(self.call_each(plain));
         }
-        for (turn, replies) in try_join_all(calls).await?.into_iter().enumerate() {
-            for (shard, (terms, epoch)) in replies {
+        let (packed, plain) = try_join(try_join_all(packed_calls), try_join_all(plain_calls)).await?;
+        for (turn, (packed, plain)) in packed.into_iter().zip(plain).enumerate() {
+            let unpacked = packed
+                .into_iter()
+                .map(|(shard, (terms, epoch))| (shard, (terms.map(|it| it.unpack()), epoch)));
+            for (shard, (terms, epoch)) in plain
+                .into_iter()
+                .map(|(shard, (terms, epoch))| (shard, (terms.map(Ok), epoch)))
+                .chain(unpacked)
+            {
                 self.note_epoch(shard, epoch);
                 let Some(terms) = terms else { return Ok(false) };
+                let terms = terms?;
                 let request = turn * shards + usize::from(shard);
                 if terms.len() != wanted[request].len() {
                     return Err(Error::Internal("a shard sent the wrong number of terms".into()));

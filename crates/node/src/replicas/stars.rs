@@ -15,6 +15,8 @@ use super::{Replica, Replicas, Role, Shared};
 use crate::ReplicaState;
 
 const REVIEW_GAP: Duration = Duration::from_secs(5);
+/// With `scramble_plans` any cluster of several shards has star files, and they follow its writes closely.
+const SCRAMBLED_REVIEW_GAP: Duration = Duration::from_millis(100);
 /// A bulk load needs the cores, the disks and the network, and so do the merges after it.
 const LOAD_WAIT_MAX: Duration = Duration::from_secs(1200);
 const MERGE_WAIT_MAX: Duration = Duration::from_secs(300);
@@ -82,14 +84,19 @@ pub(super) async fn keep_star_files(
             Some(false) if !are_wanted(shared, &layout) => {
                 _ = layouts.wait_for(|it| are_wanted(shared, it)).await
             }
-            _ => _ = unless_purged(shared, &layout, sleep(REVIEW_GAP)).await,
+            _ => _ = unless_purged(shared, &layout, sleep(review_gap(shared))).await,
         }
     }
 }
 
+fn review_gap(shared: &Shared) -> Duration {
+    if shared.settings.scramble_plans { SCRAMBLED_REVIEW_GAP } else { REVIEW_GAP }
+}
+
 fn are_wanted(shared: &Shared, layout: &Layout) -> bool {
     layout.format >= FetchStarText::SINCE
-        && layout.placement.shards().len() >= shared.settings.star_files_shards_min
+        && layout.placement.shards().len()
+            >= if shared.settings.scramble_plans { 2 } else { shared.settings.star_files_shards_min }
 }
 
 /// `None` as soon as a purge has come further than in `layout`, since it may then be waiting for files to go.
@@ -136,7 +143,7 @@ impl Keeper<'_> {
     fn must_wait(&self, waited: Duration, rules: StarRules) -> bool {
         let layout = self.shared.log.layout();
         // One of many loads has perhaps just ended.
-        waited < REVIEW_GAP
+        waited < review_gap(self.shared)
             || self.replica.role() != Role::Assigned
             || self.replica.state() != ReplicaState::Current
             || layout.purge.is_erasing()

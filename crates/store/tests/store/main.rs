@@ -11,4 +11,5 @@ mod purge_beside_split;
 mod repair;
 mod search;
 mod sizes;
+mod stars;
 mod unmerged;
