@@ -85,7 +85,7 @@ pub use scrub::Scrub;
 pub use search::{Candidates, Indexing, SearchEstimate, Sieve};
 pub use snapshot::Snapshot;
 pub use sort_changes::{ChangeCounts, ChangeSink, ChangeSort};
-pub use stars::{StarRules, StarStats, StarUpkeep, Stars};
+pub use stars::{StarRules, StarStats, StarUpkeep, Stars, for_each_star_term_in};
 pub use store::{ShardStore, Stats};
 pub use tally::{Groups, Question, TALLY_STEP_ENTRIES, Tally};
 pub use tournament::Tournament;

@@ -105,6 +105,20 @@ impl StarFile {
     }
 }
 
+/// Visits the terms that can be read from a star file. One that was never finished has none. This blocks.
+pub fn for_each_star_term_in(file: File, cache: &Cache, mut visit: impl FnMut(TermRef<'_>)) -> Result<()> {
+    let Ok((StarFileRoot { blocks, .. }, _)) = unseal_as(&file) else { return Ok(()) };
+    let mut text = Text::default();
+    for (block, symbols) in Table::<TermBlock>::new(Arc::new(file), blocks, cache).readable_blocks() {
+        for position in 0..block.len() {
+            text.clear();
+            block.read(block.locate(position), &symbols, &mut text)?;
+            visit(TermRef::from_encoded(text.as_str()?));
+        }
+    }
+    Ok(())
+}
+
 /// The kind goes below the counter, so that the keys of a block are all small numbers.
 fn key_in_block(id: Id) -> u64 {
     id.payload() << 4 | id.tag()
