@@ -69,6 +69,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [What every query pays](short-queries.md), and [a thinner shell](thin-shell.md): wakes, system calls and confirming snapshots
 - [One warm thread](one-warm-thread.md), and [running ahead of the snapshot](running-ahead.md)
 - [Fewer round trips](fewer-round-trips.md): tokens, guesses, counts and text, and [a slot for each IRI](iri-slots.md)
+- [Star files](star-files.md): text beside its subject; and [long answers](long-answers.md) across a network
 - [Operators as state machines](operators-as-state-machines.md), and [a cache of text](cache-of-text.md)
 - [Bands of shards by namespace](bands.md)
 - [Fewer messages for a query](fewer-messages.md), and [exact copies of hierarchies](exact-hierarchies.md)

@@ -1,0 +1,69 @@
+# Star files: text beside its subject
+
+**Problem.** A term is stored only on the shard that its hash names. At 133 shards, 22 of a varied query's 54 messages fetched text, and so did one of a short query's three round trips.
+At the full size a typical query [waited 12 of its 61 ms](runs/where-the-time-goes.md) in those calls, for the slowest of a dozen shards, each of which may read its disk.
+
+## What the calls were for
+
+`scripts/query-messages` on 96 nodes in one zone, with bands for IRIs, 5 million triples and mix seeds 1 to 3. Every query entered at a node that had just started.
+
+| messages for a query | before | with star files |
+| --- | --- | --- |
+| varied mix: text of the answer | 23.5 | 6.0 |
+| text for filters | 4.3 | 0.4 |
+| text for sort keys | 4.1 | 1.7 |
+| tasks that only take rows to their text, or read no index | 3.2 | 1.6 |
+| **all** | **73.4** | **47.7** |
+| the share of queries with a round trip for the answer's text | 64% | 18% |
+| main mix: a look-up | 42 | **4** |
+| a compound star | 34 | 16 |
+| papers on a compound | 16 | 8 |
+| all | 155 | 141 |
+
+The look-up's and the star's last messages are all tasks. The counts do not tell literals from IRIs, but the generator does: an entity has about 3 strings, 9 links, 6 classes and 8 predicates.
+**So copying only the literals would have saved a look-up 6 of its 38 messages, and no round trip.** Nor does a cache have the vocabulary: at 200 queries/s, one of 399 nodes takes a query every other second.
+
+## Options
+
+Only the last was built. The figures are for a replica of 300 million triples and 11 GB, by arithmetic.
+
+| option | why not, or why |
+| --- | --- |
+| A larger cache, or one on disk that learns | Constants are Zipf over a billion entities. After a million queries half of them still miss. |
+| A second dictionary of the shard's objects, by id | It needs no hint of the subject. But a star is 20 reads of the disk, and building it needs an external sort. |
+| The loader writes the text beside the runs | Every merge, split, repair and copy would have to carry it, it would be state that can be lost, and the load is already 13 times its limit. |
+| Literals only, by subject | 1.3 GB. It serves stars with labels, but no page and no link. |
+| **All terms of a subject's quads, in one block** | About 5 GB. A page is one read on one node. |
+
+## Why no answer depends on them
+
+An entry is an id and its text, which hold for a whole epoch. The subject only says in which block to look, and the triples come from the runs as before. So there is no rule about snapshots, young writes, clears or rights.
+
+| what could still go wrong | the rule |
+| --- | --- |
+| A recovery uses an id again. | A file names its epoch. It is finished only once the store has made its commits durable. |
+| A purge leaves text behind. | A file's name has the commit before its first read, and it is created before that read. Any from before the last erasure is removed, and the purge looks at the folder. So a purge costs a rebuild of all. |
+| A file is damaged. | Checksums fail, the text is fetched, and the file is written again. The replica is not blamed. |
+| They fill the disk. | They go when less than half of the stores' size is free, or twice that size while a replica is being copied. The placement counts them as free. |
+| An older build finds them. | They wait for format 17. |
+
+Files cut the subjects into ranges, and are tied to no run. We first meant to give each piece of SPO one, as [word files](search.md) follow the dictionary. But then each merge would fetch all its text from all shards again.
+A range is written again when a quarter of its entries have changed, so a written triple's text is fetched up to five times over its life.
+
+## How tasks use them
+
+A join [notes](../crates/exec/src/worker/origins.rs) beside which subject it has found each id, for the variables whose text may be wanted. No plan or message changed.
+
+- Any fetch of text in that task looks in the stars first, so filters and sort keys run in place. The planner leaves the rows there if a task has up to 1,024.
+- The last tasks bring their text. So do earlier stages of up to 512 rows, since a compound's label is at hand only in the first stage of its star.
+- A top-k brings the text of up to ten rows for each that it answers.
+- The planner cannot know whether a remote replica has its files. It goes by its own node's, and a wrong guess costs calls.
+
+MEASURED
+
+## What remains
+
+- The subjects that a backward hop finds are on no star of that shard, and neither are the values of a predicate that has over 64.
+- A scan that binds a label long before it is needed still sends its rows to the dictionaries.
+- Each replica fetches its own text. One could copy another's files, for a third of the work.
+- Between two rebuilds, new triples have no copy. One such term in an answer brings its round trip back, though for one call.
