@@ -123,7 +123,7 @@ impl Default for Settings {
             extra_replicas_from_ms: 20,
             demand_window: Duration::from_secs(15),
             piece_bytes_min: hexad_store::PIECE_BYTES_MIN,
-            star_files_shards_min: 12,
+            star_files_shards_min: 32,
             copy_bytes_per_second: 256 << 20,
             scrub_bytes_per_second: 2 << 20,
             flush_interval: Duration::from_secs(30),

@@ -10,10 +10,11 @@ use hexad_model::{Commit, Error, Format, Id, Placement, Result, ShardId, TermLis
 use hexad_runtime::{Message, Pool, TrafficClass};
 use hexad_store::{Snapshot, Stars};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Shared;
+use super::stars::REST_PER_WORK;
 
 const REQUEST_IDS_MAX: usize = 8192;
 /// Of text, before it is compressed.
@@ -21,6 +22,8 @@ const REPLY_BYTES_MAX: usize = 512 << 10;
 /// A request, and its reply as it is read, encoded and compressed.
 const CALL_BYTES: usize = 4 * REPLY_BYTES_MAX;
 const ASKED_AT_ONCE_MAX: usize = 8;
+/// After a reply, on a node that is being queried.
+const REST_MAX: Duration = Duration::from_millis(200);
 /// A replica answers one at a time, and all others may be asking it.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -43,7 +46,8 @@ impl Message for FetchStarText {
 }
 
 pub(super) fn serve(shared: &Arc<Shared>) {
-    let own = (shared.clone(), Arc::new(Semaphore::new(1)));
+    // Whoever has the turn knows when the rest after the last reply ends.
+    let own = (shared.clone(), Arc::new(Mutex::new(Instant::now())));
     shared.env.net.handle(move |_, FetchStarText { shard, at_least, gaps }| {
         let (shared, turns) = own.clone();
         async move {
@@ -51,11 +55,15 @@ pub(super) fn serve(shared: &Arc<Shared>) {
             if store.has_too_many_runs(0) {
                 return Err(shared.cannot_serve(shard, "it has yet to merge its runs"));
             }
-            let turn = turns.acquire_owned().await;
+            let mut turn = turns.lock_owned().await;
+            if !shared.is_unread() {
+                sleep_until(*turn).await;
+            }
             shared.scheduler.wait_out_congestion().await;
             let memory = shared.env.memory.reserve(Pool::Query, CALL_BYTES).await?;
+            let began = Instant::now();
             let read = move || {
-                let _held = (turn, memory);
+                let _memory = memory;
                 let add = |id: &mut Id, gap: &u64| {
                     id.0 = id.0.wrapping_add(*gap);
                     Some(*id)
@@ -63,7 +71,9 @@ pub(super) fn serve(shared: &Arc<Shared>) {
                 let ids = Vec::from_iter(gaps.iter().take(REQUEST_IDS_MAX).scan(Id(0), add));
                 pack(&store.snapshot(store.applied())?, &ids)
             };
-            shared.env.tasks.blocking_in_background(read).await.map_err(|error| {
+            let reply = shared.env.tasks.blocking_in_background(read).await;
+            *turn = Instant::now() + REST_MAX.min(began.elapsed() * REST_PER_WORK);
+            reply.map_err(|error| {
                 if let (Error::Corrupt(_), Some(replica)) = (&error, shared.replica(shard)) {
                     replica.quarantine(&error);
                 }
@@ -111,9 +121,10 @@ pub(super) async fn fetch(
     // Or all replicas would ask the same shard at the same time.
     unasked.rotate_left(shared.env.node as usize % placement.shards().len());
     unasked.retain(|(_, wanted)| !wanted.is_empty());
+    let at_once = if shared.is_unread() { (replies_bytes / CALL_BYTES).max(1) } else { 1 };
     let mut calls = FuturesUnordered::new();
     loop {
-        while calls.len() < (replies_bytes / CALL_BYTES).max(1)
+        while calls.len() < at_once
             && let Some((shard, mut wanted)) = unasked.pop()
         {
             wanted.sort_unstable();

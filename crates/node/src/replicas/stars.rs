@@ -22,6 +22,12 @@ const LOAD_WAIT_MAX: Duration = Duration::from_secs(1200);
 const MERGE_WAIT_MAX: Duration = Duration::from_secs(300);
 /// A store with so many runs that no merge has read is slow to scan.
 const UNMERGED_LOADS_MAX: usize = 4;
+/// An extra replica comes when its shard is busiest, and may soon go again.
+const EXTRA_WAIT: Duration = Duration::from_secs(600);
+/// On a node that is being queried, a step is followed by a rest: so many times its own work, and a review's gap for so many
+/// shards that it has called.
+pub(super) const REST_PER_WORK: u32 = 19;
+const SHARDS_PER_GAP: u32 = 25;
 const FLUSH_WAIT_MAX: Duration = Duration::from_secs(10);
 const FLUSH_POLL_GAP: Duration = Duration::from_millis(50);
 /// A step asks every shard once, so it takes as many subjects as fit in one part in this many of the memory for queries.
@@ -63,6 +69,9 @@ struct Keeper<'a> {
     upkeep: StarUpkeep,
     /// It grows where terms are long.
     text_bytes_per_id: usize,
+    /// When its last step ended, and how long that has worked.
+    stepped_at: Instant,
+    worked: Duration,
 }
 
 pub(super) async fn keep_star_files(
@@ -70,8 +79,15 @@ pub(super) async fn keep_star_files(
     replica: &Replica,
     store: &Arc<ShardStore>,
 ) -> Infallible {
-    let mut keeper =
-        Keeper { shared, replica, store, upkeep: StarUpkeep::default(), text_bytes_per_id: TEXT_BYTES_USUAL };
+    let mut keeper = Keeper {
+        shared,
+        replica,
+        store,
+        upkeep: StarUpkeep::default(),
+        text_bytes_per_id: TEXT_BYTES_USUAL,
+        stepped_at: Instant::now(),
+        worked: Duration::ZERO,
+    };
     let (mut layouts, mut wanted_since) = (shared.log.watch_layout(), None);
     loop {
         let layout = shared.log.layout();
@@ -123,7 +139,13 @@ impl Keeper<'_> {
         }
         let (since, start) = (*wanted_since.get_or_insert_with(Instant::now), Instant::now());
         while self.upkeep.has_work() && start.elapsed() < REVIEW_GAP {
-            if self.must_wait(since.elapsed(), rules) || self.step(layout, rules).await?.is_none() {
+            if self.must_wait(since.elapsed(), rules) {
+                return Ok(false);
+            }
+            self.worked = Duration::ZERO;
+            let stepped = self.step(layout, rules).await;
+            self.stepped_at = Instant::now();
+            if stepped?.is_none() {
                 return Ok(false);
             }
         }
@@ -142,8 +164,12 @@ impl Keeper<'_> {
 
     fn must_wait(&self, waited: Duration, rules: StarRules) -> bool {
         let layout = self.shared.log.layout();
+        let for_calls = review_gap(self.shared) * layout.placement.shards().len() as u32 / SHARDS_PER_GAP;
         // One of many loads has perhaps just ended.
         waited < review_gap(self.shared)
+            || (!self.shared.is_unread()
+                && self.stepped_at.elapsed() < self.worked * REST_PER_WORK + for_calls)
+            || (waited < EXTRA_WAIT && layout.placement.is_extra(self.replica.shard, self.shared.env.node))
             || self.replica.role() != Role::Assigned
             || self.replica.state() != ReplicaState::Current
             || layout.purge.is_erasing()
@@ -171,9 +197,11 @@ impl Keeper<'_> {
         };
         let room_bytes = bytes - star_text::replies_bytes(bytes);
         let ids_max = room_bytes / (Stars::ID_BYTES + self.text_bytes_per_id);
+        let began = Instant::now();
         let Some(mut stars) = self.run(move |store, upkeep| store.next_stars(upkeep, ids_max)).await? else {
             return Ok(None);
         };
+        self.worked = began.elapsed();
         let text_bytes_max = room_bytes.saturating_sub(stars.ids().len() * Stars::ID_BYTES) / 2;
         let fetch = star_text::fetch(shared, &mut stars, star_text::replies_bytes(bytes), text_bytes_max);
         let Some(fits) = unless_purged(shared, layout, fetch).await.transpose()? else { return Ok(None) };
@@ -189,7 +217,10 @@ impl Keeper<'_> {
             let _charge = charge;
             store.add_stars(upkeep, &stars)
         };
-        if let Some(commit) = self.run(add).await? {
+        let began = Instant::now();
+        let awaited = self.run(add).await?;
+        self.worked += began.elapsed();
+        if let Some(commit) = awaited {
             let flushed = async {
                 while self.store.durable() < commit {
                     self.replica.flush_wanted.notify_one();

@@ -184,6 +184,31 @@ fn they_outlast_a_restart_and_are_written_again_after_damage_or_a_split() {
 }
 
 #[test]
+fn they_are_written_slowly_while_queries_come() {
+    let waiting = |is_queried: bool| {
+        sim::run(1, async |world| {
+            let mut config =
+                TestConfig { shards: Some(SHARDS), memory_bytes: 128 << 20, ..TestConfig::new(3) };
+            config.settings.star_files_shards_min = SHARDS;
+            let cluster = TestCluster::start_with(&world, config).await;
+            let triple =
+                |it| [format!("<x:/t{it}"), "<x:/label".into(), format!("\"{it} {}", "long ".repeat(700))];
+            for first in (0..6000).step_by(200) {
+                cluster.insert(1, &Vec::from_iter((first..first + 200).map(triple))).await.unwrap();
+            }
+            for _ in 0..15 {
+                if is_queried {
+                    rows(&cluster.node(1), "SELECT (COUNT(*) AS ?n) { ?s <label> ?o }").await;
+                }
+                sleep(Duration::from_secs(1)).await;
+            }
+            cluster.node(1).replicas().star_stats().waiting_entries
+        })
+    };
+    assert_eq!([false, true].map(|is_queried| waiting(is_queried) > 0), [false, true]);
+}
+
+#[test]
 fn they_give_way_on_a_disk_that_fills() {
     sim::run(1, async |world| {
         let cluster = cluster(&world, 3, SHARDS).await;

@@ -36,6 +36,7 @@ fn quads() -> impl Iterator<Item = Quad> {
 
 fn filled(world: &World) -> (Env, ShardStore) {
     let env = world.start(1);
+    env.disk.format().raise(hexad_model::Format::NEWEST);
     let (store, inserts) = (open(&env), quads().map(|quad| (Side::Subject, quad)).collect());
     store.apply(1, &ShardChanges { inserts, ..ShardChanges::default() }).unwrap();
     (env, store)
