@@ -84,15 +84,15 @@ impl CopyClass {
 pub(super) fn serve(worker: &Arc<Worker>) {
     worker.serve(|worker, call: CopyClass| {
         let priority = call.target.priority;
-        worker
-            .clone()
-            .run_call(priority, async move { worker.read(call.target, |it| copy_class(&call, it)).await })
+        worker.clone().run_call(call.target.shard, priority, async move {
+            worker.read(call.target, |it| copy_class(&call, it)).await
+        })
     });
     worker.serve(|worker, call: SeekMembers| {
         let priority = call.target.priority;
-        worker
-            .clone()
-            .run_call(priority, async move { worker.read(call.target, |it| seek_members(&call, it)).await })
+        worker.clone().run_call(call.target.shard, priority, async move {
+            worker.read(call.target, |it| seek_members(&call, it)).await
+        })
     });
 }
 

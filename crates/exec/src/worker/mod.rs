@@ -72,7 +72,7 @@ pub trait Host: Send + Sync + 'static {
     fn dictionary(&self, shard: ShardId, at: Commit) -> BoxFuture<'_, Result<Snapshot>> {
         self.snapshot(shard, at)
     }
-    /// Hears of the whole morsels that a task on `shard` has taken.
+    /// Hears what a call to `shard` has taken.
     fn note_work(&self, _shard: ShardId, _cpu_time: std::time::Duration) {}
     /// Whether [`Host::snapshot`] would not have to wait.
     fn has_applied(&self, _shard: ShardId, _commit: Commit) -> bool {
@@ -141,36 +141,59 @@ impl Worker {
         });
         worker.serve_copied(|worker, call: Call, copy_bytes| {
             let bytes = copy_bytes + size_of_val(&call.header.routes[..]);
-            worker.run_reporting(call.header.id, call.priority, bytes, |worker, job| {
+            worker.run_reporting(call.header.id, first_shard(&call), call.priority, bytes, |worker, job| {
                 direct::run(worker, job, call)
             })
         });
         worker.serve_copied(|worker, message: CallWithTerm, copy_bytes| {
             let (Call { header, priority, .. }, found) = (&message.call, Arc::new(OnceLock::new()));
             let (bytes, finding) = (copy_bytes + size_of_val(&header.routes[..]), found.clone());
-            let report = worker.run_reporting(header.id, *priority, bytes, |worker, job| {
-                direct::run_with_term(worker, job, message, finding)
-            });
+            let report = worker.run_reporting(
+                header.id,
+                first_shard(&message.call),
+                *priority,
+                bytes,
+                |worker, job| direct::run_with_term(worker, job, message, finding),
+            );
             async move { Ok((report.await?, *found.get().expect("it is found before any task runs"))) }
         });
         worker.serve_copied(|worker, cell: RunCell, copy_bytes| {
             let bytes = copy_bytes + size_of_val(&cell.header.routes[..]);
-            worker.run_reporting(cell.header.id, cell.priority, bytes, |worker, job| {
-                head::run(worker, job, cell)
-            })
+            worker.run_reporting(
+                cell.header.id,
+                shard_at(&cell.header, cell.head),
+                cell.priority,
+                bytes,
+                |worker, job| head::run(worker, job, cell),
+            )
         });
         worker.serve_copied(|worker, task: RunTask, copy_bytes| {
             let bytes = copy_bytes + size_of_val(&task.header.routes[..]);
-            worker.run_reporting(task.header.id, task.priority, bytes, |worker, job| {
-                task::run(worker, job, task, task::Role::Member)
-            })
+            worker.run_reporting(
+                task.header.id,
+                shard_at(&task.header, task.task.shard),
+                task.priority,
+                bytes,
+                |worker, job| task::run(worker, job, task, task::Role::Member),
+            )
         });
         worker.serve(|worker, call: TermsOf| {
-            worker.clone().run_call(call.target.priority, dictionary::terms_of(worker, call))
+            worker.clone().run_call(
+                call.target.shard,
+                call.target.priority,
+                dictionary::terms_of(worker, call),
+            )
         });
         worker.serve_copied(|worker, call: Intern, copy_bytes| {
             let admitted = worker.reserve_for_call(call.target.attempt, copy_bytes).map(|grant| {
-                (grant, worker.clone().run_call(call.target.priority, dictionary::intern(worker, call)))
+                (
+                    grant,
+                    worker.clone().run_call(
+                        call.target.shard,
+                        call.target.priority,
+                        dictionary::intern(worker, call),
+                    ),
+                )
             });
             async move {
                 let (_grant, work) = admitted?;
@@ -178,23 +201,31 @@ impl Worker {
             }
         });
         let find_and_count = |worker: Arc<Self>, call: FindAndCount| {
-            worker.clone().run_call(call.find.priority, dictionary::find_and_count(worker, call))
+            worker.clone().run_call(
+                call.find.shard,
+                call.find.priority,
+                dictionary::find_and_count(worker, call),
+            )
         };
         worker.serve(find_and_count);
         worker.serve(move |worker, find: FindTerms| {
             find_and_count(worker, FindAndCount { find, prefixes: Vec::new() }).map_ok(|(found, _)| found)
         });
         worker.serve(|worker, call: Estimate| {
-            worker.clone().run_call(call.target.priority, task::estimate(worker, call))
+            worker.clone().run_call(call.target.shard, call.target.priority, task::estimate(worker, call))
         });
         worker.serve(|worker, EstimateSearch { target, words }| {
             let (priority, reader) = (target.priority, worker.clone());
-            worker.run_call(priority, async move {
+            worker.run_call(target.shard, priority, async move {
                 reader.read(target, |it| Ok(it.estimate_search(&words))).await
             })
         });
         worker.serve(|worker, call: IsSmallGraph| {
-            worker.clone().run_call(call.target.priority, small_graphs::is_small(worker, call))
+            worker.clone().run_call(
+                call.target.shard,
+                call.target.priority,
+                small_graphs::is_small(worker, call),
+            )
         });
         worker.serve(|worker, call: FetchSlice| async move { worker.offered_slice(call) });
         worker.serve(calls::pass_on::<Push>);
@@ -267,12 +298,22 @@ impl Worker {
     }
 
     /// Runs a short call as a job of the scheduler.
-    fn run_call<F>(self: Arc<Self>, priority: Priority, work: F) -> impl Future<Output = F::Output>
+    fn run_call<F>(
+        self: Arc<Self>,
+        shard: ShardId,
+        priority: Priority,
+        work: F,
+    ) -> impl Future<Output = F::Output>
     where
         F: Future<Output: Send + 'static> + Send + 'static,
     {
         let work = Box::pin(work);
-        async move { self.scheduler.run_movable(Arc::new(Job::for_call(priority)), work).await }
+        async move {
+            let job = Arc::new(Job::for_call(priority));
+            let outcome = self.scheduler.run_movable(job.clone(), work).await;
+            self.host.note_work(shard, job.service());
+            outcome
+        }
     }
 
     /// Runs part of a stage as a job of the scheduler, and adds the CPU time that it took to its report.
@@ -282,6 +323,7 @@ impl Worker {
     fn run_reporting<F, W>(
         self: Arc<Self>,
         attempt: AttemptId,
+        shard: Option<ShardId>,
         priority: Priority,
         message_bytes: usize,
         work: W,
@@ -301,7 +343,9 @@ impl Worker {
         });
         async move {
             let (_charge, work) = admitted?;
-            let mut report = self.scheduler.run_movable(job.clone(), work).await?;
+            let outcome = self.scheduler.run_movable(job.clone(), work).await;
+            shard.inspect(|&shard| self.host.note_work(shard, job.service()));
+            let mut report = outcome?;
             report.usage.expense.add_serial(job.expense());
             Ok(report)
         }
@@ -338,6 +382,14 @@ impl Worker {
         let snapshot = self.catch_up(target.attempt, self.host.snapshot(target.shard, target.commit)).await?;
         read(&snapshot).map_err(|error| self.blame_disk(target.shard, error))
     }
+}
+
+fn shard_at(header: &crate::protocol::Header, index: crate::physical::ShardIndex) -> Option<ShardId> {
+    header.routes.get(usize::from(index)).map(|&(shard, _)| shard)
+}
+
+fn first_shard(call: &Call) -> Option<ShardId> {
+    shard_at(&call.header, call.tasks.first()?.shard)
 }
 
 #[cfg(test)]
@@ -397,8 +449,9 @@ mod tests {
                 worker.host.snapshot(ShardId::ALL, 1).await.map(|_| Report::default())
             };
             let attempt = |nonce| AttemptId { entry: env.node, nonce, overlay: None };
-            let mut tasks: FuturesUnordered<_> =
-                (0..10_000).map(|_| worker.clone().run_reporting(attempt(0), priority, 256, wait)).collect();
+            let mut tasks: FuturesUnordered<_> = (0..10_000)
+                .map(|_| worker.clone().run_reporting(attempt(0), None, priority, 256, wait))
+                .collect();
             let first = timeout(Duration::from_secs(1), tasks.next()).await;
             assert!(matches!(first, Ok(Some(Err(Error::Overloaded(_))))));
 

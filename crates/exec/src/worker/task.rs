@@ -40,9 +40,7 @@ pub(super) async fn run(worker: Arc<Worker>, job: Arc<Job>, task: RunTask, role:
     let running =
         Running { worker: worker.clone(), query_id: task.header.query_id, shard, since: Instant::now() };
     let _tidy = Tidy { worker: worker.clone(), attempt: task.header.id };
-    let service_before = job.service();
-    let report = run_counted(worker, job.clone(), task, role).await;
-    running.worker.host.note_work(shard, job.service() - service_before);
+    let report = run_counted(worker, job, task, role).await;
     report.map_err(|error| running.worker.blame_disk(shard, error))
 }
 

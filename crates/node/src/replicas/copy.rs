@@ -102,6 +102,11 @@ pub(super) fn lenders(shared: &Shared, shard: ShardId) -> Vec<NodeId> {
             Some(*node) != allotted,
         )
     });
+    // The shard's own replicas are the busiest of all.
+    if placement.is_extra(shard, shared.env.node) {
+        let ready = placement.extras_of(shard).filter(|it| it.is_ready && !shared.peers.is_down(it.node));
+        lenders.splice(..0, ready.map(|it| it.node));
+    }
     let other = shared.env.random.choose(placement.members()).map(|member| member.id);
     lenders.extend(other.filter(|other| !lenders.contains(other)));
     lenders.retain(|&node| node != shared.env.node);

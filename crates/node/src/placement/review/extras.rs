@@ -84,6 +84,22 @@ impl Work {
         }
     }
 
+    fn is_even(&self, floor: f64) -> bool {
+        self.nodes.values().all(|&work| work <= floor.max(BUSY_TIMES * self.mean))
+    }
+
+    /// Drops extras that are not needed and `may_go`, one for each shard at most.
+    fn take_back(&mut self, extras: &mut Vec<Extra>, floor: f64, may_go: impl Fn(Extra) -> bool) {
+        let mut changed = BTreeSet::new();
+        for extra in extras.clone() {
+            if may_go(extra) && self.can_spare(extra, extras, floor) && changed.insert(extra.shard) {
+                let mut holders = self.other_work(extra.shard, extras);
+                holders.retain(|&(node, _)| node != extra.node);
+                self.share_out(extra.shard, &holders, extras);
+            }
+        }
+    }
+
     /// Whether the shard's other nodes could do without `extra`. Below `floor`, no node counts as busy.
     fn can_spare(&self, extra: Extra, extras: &[Extra], floor: f64) -> bool {
         let Some(&(_, demand)) = self.shards.get(&extra.shard) else { return false };
@@ -101,15 +117,21 @@ impl Review<'_> {
     pub(super) fn spread_work(&self, draft: &mut Draft, copy: &BTreeSet<NodeId>) {
         let mut extras = Vec::from_iter(draft.extras.extract_if(.., |it| copy.contains(&it.node)));
         let Some(floor) = self.busy_from.filter(|_| copy.len() >= NODES_MIN) else { return };
-        let is_even = |it: Work| it.nodes.values().all(|&work| work <= floor.max(BUSY_TIMES * it.mean));
+        let is_even = |work: Work| work.is_even(floor);
         if extras.is_empty() && self.work(draft, copy, &[], |it| Some(it.recent)).is_none_or(is_even) {
             return;
         }
         let mut room = Room::of(self, draft, copy, &extras);
         extras.retain_mut(|extra| self.keeps(draft, extra) && room.keeps(self, extra.node));
         if let Some(mut recent) = self.work(draft, copy, &extras, |it| Some(it.recent)) {
-            self.take_back(draft, copy, &mut recent, &mut extras, floor);
             self.relieve_busy(draft, copy, &mut recent, &mut extras, &mut room, floor);
+            // What past traffic needed gives way to a node that is still busy. Its hosts are free at the next review.
+            if !recent.is_even(floor) {
+                recent.take_back(&mut extras, floor, |_| true);
+            } else if let Some(lasting) = self.work(draft, copy, &extras, |it| it.lasting) {
+                let before = extras.clone();
+                recent.take_back(&mut extras, floor, |extra| lasting.can_spare(extra, &before, floor));
+            }
         }
         draft.extras.extend(extras);
     }
@@ -162,29 +184,6 @@ impl Review<'_> {
         let (known, mut work) = (Vec::from_iter(shards.keys().copied()), Work { shards, nodes, mean });
         known.into_iter().for_each(|shard| work.count(shard, extras, 1.0));
         Some(work)
-    }
-
-    /// Drops the extras that neither the recent nor the lasting demand needs.
-    fn take_back(
-        &self,
-        draft: &Draft,
-        copy: &BTreeSet<NodeId>,
-        recent: &mut Work,
-        extras: &mut Vec<Extra>,
-        floor: f64,
-    ) {
-        let Some(lasting) = self.work(draft, copy, extras, |it| it.lasting) else { return };
-        let (before, mut changed) = (extras.clone(), BTreeSet::new());
-        for &extra in &before {
-            if lasting.can_spare(extra, &before, floor)
-                && recent.can_spare(extra, extras, floor)
-                && changed.insert(extra.shard)
-            {
-                let mut holders = recent.other_work(extra.shard, extras);
-                holders.retain(|&(node, _)| node != extra.node);
-                recent.share_out(extra.shard, &holders, extras);
-            }
-        }
     }
 
     /// Shares out a shard of each busy node anew, among more nodes if those that it has are too few.
@@ -243,7 +242,7 @@ impl Review<'_> {
         }
     }
 
-    /// The nodes that hold nothing but what they serve, and are not busy with other things. A voter sends twice the usual messages.
+    /// The nodes that are not busy with other things, and have at most one replica left to delete. A voter sends twice the usual messages.
     fn hosts(&self, draft: &Draft, copy: &BTreeSet<NodeId>) -> Vec<NodeId> {
         let statuses = Vec::from_iter(self.takers(draft, copy).into_iter().filter_map(|it| self.status(it)));
         let percents: usize = statuses.iter().map(|it| usize::from(it.cpu_percent)).sum();
@@ -258,7 +257,7 @@ impl Review<'_> {
             !status.voter
                 && !builders.contains(&status.id)
                 && f64::from(status.cpu_percent) <= percent_max
-                && status.replicas.iter().all(|it| serves(status.id, it.shard))
+                && status.replicas.iter().filter(|it| !serves(status.id, it.shard)).count() <= 1
         });
         hosts.map(|status| status.id).collect()
     }

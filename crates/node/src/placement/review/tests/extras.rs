@@ -57,6 +57,15 @@ fn a_busy_band_gets_extras_and_gives_them_back_once_it_has_long_been_calm() {
 }
 
 #[test]
+fn extras_for_past_traffic_give_way_when_another_shard_needs_their_nodes() {
+    let mut model = Model::new(&[12, 12, 12], None);
+    model.ask([1200]);
+    model.demands = vec![[0, 1_200_000], [1_200_000, 0]];
+    model.settle();
+    assert!(model.busiest_over_mean() <= 1.45, "{}", model.busiest_over_mean());
+}
+
+#[test]
 fn one_popular_key_is_served_by_most_nodes() {
     let mut model = Model::new(&[12, 12, 12], None);
     model.ask([0, 0, 1200]);
