@@ -33,7 +33,7 @@
 **An [extra](../crates/model/src/extras.rs) is a replica that never serves.** I first meant to list it as serving, and to teach zones, trimming, loaders and backups to pass it over. But all of those already ignore a replica that is being built,
 and still send it feeds, loads and purges. So only the router reads the list of extras, and the controller's draft hides them from repairs and balancing. One that holds a dead node's shard is its heir, with nothing to copy.
 
-**The measure is [each replica's work for queries](../crates/node/src/demand.rs):** 0.2 ms for a call, and its whole morsels. A node's CPU would also count merges, relays and clients, which no extra relieves. The sum over a shard's replicas does not depend on how it is shared out,
+**The measure is [each replica's work for queries](../crates/node/src/demand.rs):** the CPU time of each call's job, and 0.15 ms for its messages, as the median of nine parts of about 15 s. A node's CPU would also count merges, relays and clients, which no extra relieves. The sum over a shard's replicas does not depend on how it is shared out,
 so the [controller](../crates/node/src/placement/review/extras.rs) needs no memory, and cannot oscillate with its own changes.
 
 **Each extra has a share,** which evens out its shard's nodes. Equal shares would only move the trouble: a host has its own shard too. Each query draws a replica by those, and goes round one that is backed up as before.
@@ -50,8 +50,17 @@ What I had wrong:
 39 nodes in three zones, 10 million triples, the varied mix 6203 at 400/s without writes, on a busy machine, in one run. After 30 s the three busiest shards had twelve extras in all.
 The most work for queries on one node was then 1.5 times the mean, and its shard's was 2.7 times. The busiest node without a vote had 1.10 times the mean CPU, against 1.35 while the first extras were being built. All 5,127 checked answers were right.
 
+**On 39 machines of 4 cores with 2 billion triples,** in one run of the first version, the varied mix 6101 at 6,000/s had 26% refused on the last shard. With six extras for it, the p99 was 212 ms and none failed. At 9,000/s it was 630 to 900 ms.
+But that took 90 s, and the run showed four faults, whose remedies it did not measure:
+
+| what happened | now |
+| --- | --- |
+| Bursts in the first seconds of the main mix gave extras to a dozen shards that did not need them. | The demand is a median, and no longer a fading mean. |
+| Those held most hosts for ten minutes. | While any node is busy, extras that the recent demand does not need go at once. |
+| Only whole morsels were counted, up to 20 ms a task. That was a fifteenth of the nodes' CPU, and missed the shard that filled when a zone was cut off. | A job's whole time counts, up to 100 ms. |
+| Each full replica lent two copies at once, at 75 MB/s in all. | An extra borrows from the shard's ready extras first. The first ones still come from a busy node. |
+
 ## What is left
 
 - **Nothing is copied before there is traffic.** A peak that comes at once, with a new mix, meets the founding's placement.
-- A node holds one extra, so a copy whose idle nodes all have one cannot follow a new skew until those have gone.
-- Calls that a node makes as a head, a relay or a keeper of statistics are not counted.
+- A node's work as a relay or a keeper of statistics is not counted.
