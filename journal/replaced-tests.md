@@ -631,3 +631,7 @@ Its replicas' 7,000 or so requests went, which left 9,699 in all, and the test f
 
 `a_load_waits_until_a_new_zone_has_every_shard` demanded that the zone which missed a load cannot recover it. With 2 of 25 seeds that zone has now fetched the file, in 10 ms, before the load is answered.
 It may now recover the load only if that file is on its disk. The other two zones must, as before.
+## Loads that wait for merges
+
+Four tests in `sick_disks.rs` kept one replica from merging, and three of them demanded that loads then wait. That is what [held up the load at full size](wide-merges.md#at-full-size-one-replica-held-up-the-last-loads), and is no longer so.
+They now keep two replicas from merging, with the same numbers of loads, budgets and assertions. A new test in `missed_loads.rs` demands that one alone holds up none of 70 loads, takes fewer than 60 runs, and catches up.

@@ -473,28 +473,36 @@ fn a_large_node_whose_merges_are_behind_takes_more_loads_than_they_aim_at() {
     check_whether_loads_wait(1152 << 20, 155, false, false);
 }
 
+/// Leaves two of the last shard's replicas room to adopt a load, and none to merge two. One alone holds nobody up.
+fn keep_from_merging(world: &hexad_runtime::sim::World) {
+    for disk in [4, 5].map(|node| world.disk(node)) {
+        let run_bytes = disk.contents().values().map(Vec::len).max().unwrap() as u64;
+        disk.set_capacity(Some(disk.used_bytes() + 2 * run_bytes));
+    }
+}
+
 fn check_whether_loads_wait(memory_bytes: usize, loads: u64, is_queried: bool, must_wait: bool) {
     for_each_seed(async |world| {
         let mut config = TestConfig { memory_bytes, ..TestConfig::with_three_voters(6) };
         config.settings.load_timeout = 3600 * SECOND;
         let cluster = TestCluster::start_with(world, config).await;
-        let (mut records, disk) = (Vec::new(), world.disk(4));
+        let mut records = Vec::new();
         for token in 0..loads {
             records.push(stage(&cluster, token, &[4, 5, 6]).await);
         }
-        // There is room to adopt a load, and none to merge two.
-        let run_bytes = disk.contents().values().map(Vec::len).max().unwrap() as u64;
-        disk.set_capacity(Some(disk.used_bytes() + 2 * run_bytes));
+        keep_from_merging(world);
         let mut waits = 0;
         for record in records {
             while let LoadOutcome::Wait(_) = record.clone().answer(&cluster.node(2)).await.unwrap() {
                 waits += 1;
-                disk.set_capacity(None);
+                [4, 5].into_iter().for_each(|node| world.disk(node).set_capacity(None));
                 sleep(SECOND).await;
             }
             sleep(3 * SECOND).await;
             if is_queried {
-                count_rows(&cluster.node(4), "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }").await;
+                for node in [4, 5] {
+                    count_rows(&cluster.node(node), "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }").await;
+                }
             }
         }
         assert_eq!(waits > 0, must_wait);
@@ -507,12 +515,11 @@ fn terms_wait_for_the_merging_of_earlier_loads() {
         let mut config = TestConfig::with_three_voters(6);
         config.settings.load_timeout = 3600 * SECOND;
         let cluster = TestCluster::start_with(world, config).await;
-        let (node, disk, mut records) = (cluster.node(2), world.disk(4), Vec::new());
+        let (node, mut records) = (cluster.node(2), Vec::new());
         for token in 0..40 {
             records.push(stage(&cluster, token, &[4, 5, 6]).await);
         }
-        let run_bytes = disk.contents().values().map(Vec::len).max().unwrap() as u64;
-        disk.set_capacity(Some(disk.used_bytes() + 2 * run_bytes));
+        keep_from_merging(world);
         for record in records {
             if let LoadOutcome::Wait(_) = record.clone().answer(&node).await.unwrap() {
                 let LoadRecord::Step(load, LoadStep::Commit(mut staged)) = record else { panic!() };
