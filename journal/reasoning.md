@@ -63,8 +63,10 @@ These are medians in ms, of 41 runs or, for 2, 6, 9 and 14, of three. The script
 
 That is at most 1.33 times as long, against an aim of 1.5.
 
-**Beside a stream of writes the aim is missed.** Each query then has a new snapshot, and reads the axioms again. Queries 1, 4 and 5 took 12.3, 12.7 and 15.7 ms, against 1.0, 1.5 and 3.2 by hand. Those reads go to every shard, so they will cost more in a wide cluster.
-Only a large hierarchy of classes is taken over from another snapshot. The same could be done for the axioms about properties, if the leader could say that `rdf:type` is unchanged for two objects, since almost every write has that predicate.
+**Beside a stream of writes the aim was missed.** Each query then has a new snapshot, and read the axioms again. Queries 1, 4 and 5 took 12.3, 12.7 and 15.7 ms, against 1.0, 1.5 and 3.2 by hand.
+Now a node asks the leader whether the axioms' predicates have been written, as for [exact copies](exact-hierarchies.md), and meanwhile looks up their ids, since an absent one may have come. Almost every write has `rdf:type`,
+so the leader also notes the last commit for each of 16,384 hashes of a predicate with its object. Its exact window of recent quads would have done without that, but each node would have it scan every write.
+A first version passed `rdf:type` twice to a look-up whose terms must differ, and so missed a new transitive property. Its test caught that. Limited tokens still read again, since the time would tell of hidden writes.
 
 A query without `infer` gained two look-ups among its parameters and one branch. That was not timed.
 

@@ -63,7 +63,7 @@ pub static USED_PROPERTIES: LazyLock<Arc<Query>> = LazyLock::new(|| parse("SELEC
 /// A predicate, and perhaps an object.
 pub type Triples = (NamedNodeRef<'static>, Option<NamedNodeRef<'static>>);
 
-/// All triples that [`CLASSES`], [`PROPERTIES`] and perhaps [`RESTRICTED`] depend on.
+/// All triples that [`CLASSES`], [`PROPERTIES`] and perhaps [`RESTRICTED`] depend on. The [`CLASS_PREDICATES`] come first.
 pub fn read(reads_relations: bool) -> impl Iterator<Item = Triples> {
     let of_properties =
         [SUB_PROPERTY_OF, EQUIVALENT_PROPERTY, INVERSE_OF, DOMAIN, RANGE, PROPERTY_CHAIN, FIRST, REST];

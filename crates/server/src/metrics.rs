@@ -129,6 +129,11 @@ fn add_node(page: &mut Page, server: &Server) {
     );
     let failed = server.node.failed_attempts() as f64;
     page.counter("hexad_failed_attempts_total", "Queries that were begun again on other replicas.", failed);
+    page.counter(
+        "hexad_axiom_reads_total",
+        "Readings of an ontology, for `infer`.",
+        server.node.axiom_reads() as f64,
+    );
     let repeated = server.node.peers().repeated_calls() as f64;
     page.counter("hexad_repeated_calls_total", "Calls of queries that went to a second node.", repeated);
     page.gauge(

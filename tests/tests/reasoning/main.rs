@@ -232,6 +232,30 @@ fn each_snapshot_has_its_own_axioms_and_a_purge_leaves_none_behind() {
 }
 
 #[test]
+fn axioms_are_read_again_only_after_a_commit_that_may_have_changed_them() {
+    let cluster = holding(":A rdfs:subClassOf :Top . :x :p :y . :y :p :z . :q a owl:TransitiveProperty .");
+    let reads_of = |query: &str, expected: &str| {
+        let before = cluster.metric(1, "hexad_axiom_reads_total");
+        assert_eq!(ask(&cluster, "infer=relations", query).join(" "), expected);
+        cluster.metric(1, "hexad_axiom_reads_total") - before
+    };
+    let (members, ends) = ("SELECT * { ?s a :Top }", "SELECT * { :x :p ?o }");
+    assert_eq!(reads_of(members, ""), 1.0);
+    update(&cluster, "INSERT DATA { :a a :A; :p 1 }");
+    assert_eq!((reads_of(members, ":a"), reads_of(ends, ":y")), (0.0, 0.0));
+    for (change, expected) in [
+        ("INSERT DATA { :p a owl:TransitiveProperty }", ":y :z"),
+        ("DELETE DATA { :p a owl:TransitiveProperty }", ":y"),
+        // No term has had an id.
+        ("INSERT DATA { :p a owl:SymmetricProperty . :w :p :x }", ":w :y"),
+        ("INSERT DATA { :x rdfs:subClassOf [ owl:onProperty :p; owl:someValuesFrom :B ] }", ":B :w :y"),
+    ] {
+        update(&cluster, change);
+        assert_eq!(reads_of(ends, expected), 1.0, "{change}");
+    }
+}
+
+#[test]
 fn an_axiom_counts_only_in_a_graph_that_is_chosen_and_may_be_read() {
     let (builder, admin) =
         Cluster::builder().nodes(1).set("http.axiom_graphs", "['urn:onto:*']").asking_for_tokens();

@@ -213,6 +213,12 @@ impl Log {
         net.call(leader, Unchanged(predicate)).await.ok()?
     }
 
+    /// As [`Self::unchanged`], for each of several predicates, perhaps with an object. Before format 17 it gives `None`.
+    pub async fn each_unchanged(&self, asked: Vec<(Id, Option<Id>)>) -> Option<Vec<RangeInclusive<Commit>>> {
+        let leader = self.leader().filter(|_| self.layout().format >= hexad_model::Format::V17)?;
+        self.0.env.net.call(leader, crate::voter::messages::EachUnchanged(asked)).await.ok()?
+    }
+
     /// Commits `record` at most once. After [`Error::Timeout`] the outcome is unknown; after any other error,
     /// nothing has changed. Unless the outcome is unknown, no copy of the record takes effect later.
     pub async fn append(&self, record: Record, deadline: Instant) -> Result<Outcome> {

@@ -118,8 +118,8 @@ impl Sequencer {
     }
 
     /// See [`Window::last_change`].
-    pub fn last_change(&self, predicate: hexad_model::Id) -> Commit {
-        self.window.last_change(predicate)
+    pub fn last_change(&self, predicate: hexad_model::Id, object: Option<hexad_model::Id>) -> Commit {
+        self.window.last_change(predicate, object)
     }
 
     pub fn size_bytes(&self) -> usize {

@@ -12,6 +12,8 @@ use rustc_hash::FxHashSet;
 use crate::record::{ReadPattern, SeenGraph};
 
 const SLOT_BITS: u32 = 12;
+/// Every write has new pairs, and each may be taken for one that a node asks about.
+const PAIR_SLOT_BITS: u32 = 14;
 
 pub(super) struct Window {
     commits: VecDeque<Written>,
@@ -32,6 +34,8 @@ pub(super) struct Window {
     /// The last commit that cleared a graph, and for each hash of a predicate the last that wrote it, kept or not.
     last_clear: Commit,
     last_predicates: Vec<Commit>,
+    /// The same for each hash of a predicate with an object.
+    last_pairs: Vec<Commit>,
     /// For each hash of a predicate, the last forgotten commit that wrote it.
     forgotten_predicates: Vec<Commit>,
     /// For each hash of a graph's name, the last forgotten commit that inserted into it, and the last that removed from it.
@@ -62,6 +66,11 @@ impl Written {
     }
 }
 
+fn pair_slot(predicate: Id, object: Id) -> usize {
+    let mixed = (predicate.0.rotate_left(32) ^ object.0).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+    (mixed >> (u64::BITS - PAIR_SLOT_BITS)) as usize
+}
+
 impl Window {
     pub fn new(unknown_through: Commit, bytes_max: usize) -> Self {
         Self {
@@ -77,6 +86,7 @@ impl Window {
             forgotten_delete: 0,
             last_clear: 0,
             last_predicates: vec![0; 1 << SLOT_BITS],
+            last_pairs: vec![0; 1 << PAIR_SLOT_BITS],
             forgotten_predicates: vec![0; 1 << SLOT_BITS],
             forgotten_graph_inserts: vec![0; 1 << SLOT_BITS],
             forgotten_graph_removals: vec![0; 1 << SLOT_BITS],
@@ -135,7 +145,10 @@ impl Window {
         if !clears.is_empty() {
             self.last_clear = commit;
         }
-        deletes.iter().chain(inserts).for_each(|quad| self.last_predicates[slot(quad.predicate)] = commit);
+        for quad in deletes.iter().chain(inserts) {
+            self.last_predicates[slot(quad.predicate)] = commit;
+            self.last_pairs[pair_slot(quad.predicate, quad.object)] = commit;
+        }
         self.bytes += written.size_bytes();
         self.commits.push_back(written);
         while self.bytes > self.bytes_max
@@ -173,9 +186,10 @@ impl Window {
         self.commits.range(self.commits.partition_point(|written| written.commit <= snapshot)..)
     }
 
-    /// No later commit has inserted or removed a quad with this predicate.
-    pub fn last_change(&self, predicate: Id) -> Commit {
+    /// No later commit has inserted or removed a quad with this predicate, and with the `object` if there is one.
+    pub fn last_change(&self, predicate: Id, object: Option<Id>) -> Commit {
         self.last_predicates[slot(predicate)]
+            .min(object.map_or(Commit::MAX, |object| self.last_pairs[pair_slot(predicate, object)]))
             .max(self.last_clear)
             .max(self.last_load)
             .max(self.unknown_through)

@@ -289,7 +289,7 @@ fn serve(shared: &Arc<Shared>) {
         }
     });
     let node = shared.clone();
-    net.handle(move |_, question: Unchanged| {
+    let unchanged = move |question: super::messages::EachUnchanged| {
         // It is not relayed, so more probes must be.
         node.sharing.count_probe();
         let (reply, stretch) = oneshot::channel();
@@ -298,6 +298,12 @@ fn serve(shared: &Arc<Shared>) {
             passed?;
             Ok(stretch.await.unwrap_or(None))
         }
+    };
+    let each_unchanged = unchanged.clone();
+    net.handle(move |_, question| each_unchanged(question));
+    net.handle(move |_, Unchanged(predicate)| {
+        let stretches = unchanged(super::messages::EachUnchanged(vec![(predicate, None)]));
+        async move { Ok(stretches.await?.and_then(|mut it| it.pop())) }
     });
     let node = shared.clone();
     net.handle(move |_, _: Canvass| {

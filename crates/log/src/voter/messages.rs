@@ -162,6 +162,17 @@ impl Message for Unchanged {
     type Reply = Option<RangeInclusive<Commit>>;
 }
 
+/// As [`Unchanged`], for each of several predicates, perhaps with an object.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct EachUnchanged(pub Vec<(Id, Option<Id>)>);
+
+impl Message for EachUnchanged {
+    const NAME: &'static str = "log.each-unchanged";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Snapshot;
+    const SINCE: hexad_model::Format = hexad_model::Format::V17;
+    type Reply = Option<Vec<RangeInclusive<Commit>>>;
+}
+
 /// The answer of a voter that has restarted, and does not yet know its term.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Surveying {

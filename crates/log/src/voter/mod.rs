@@ -153,7 +153,7 @@ enum Input {
     Report(NodeId, Report, oneshot::Sender<Option<Standing>>),
     Survey(oneshot::Sender<SurveyReply>),
     Surveyed(Finding),
-    Unchanged(messages::Unchanged, oneshot::Sender<Option<std::ops::RangeInclusive<Commit>>>),
+    Unchanged(messages::EachUnchanged, oneshot::Sender<Option<Vec<std::ops::RangeInclusive<Commit>>>>),
     /// The job that the writer was given last is done, or has failed and is being retried. The log then held this room.
     Synced(Result<()>, Room),
     HoldRoom(u64),
@@ -338,10 +338,13 @@ impl Voter {
             Input::Surveyed(Finding::Lost(problem)) => self.abstention.note_problem(problem, false),
             Input::Surveyed(Finding::DisksAway(problem)) => self.abstention.note_problem(problem, true),
             Input::Surveyed(Finding::Outdated) => self.abstention.clear_problem(),
-            Input::Unchanged(messages::Unchanged(predicate), reply) => {
+            Input::Unchanged(messages::EachUnchanged(asked), reply) => {
                 // Its log is the true one as far as it is readable, even if another has been elected since.
-                _ = reply
-                    .send(self.leader.as_ref().map(|it| it.sequencer.last_change(predicate)..=it.readable))
+                _ = reply.send(self.leader.as_ref().map(|it| {
+                    Vec::from_iter(
+                        asked.into_iter().map(|(p, o)| it.sequencer.last_change(p, o)..=it.readable),
+                    )
+                }))
             }
             Input::Synced(result, room) => self.synced(result, room),
             Input::HoldRoom(bytes) => self.hold_room(bytes),

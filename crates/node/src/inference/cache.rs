@@ -1,13 +1,14 @@
 //! The ontologies that a node has read lately. Each is for one snapshot, and for the graphs that its client could read.
 //!
-//! Where writes never stop, each query has a new snapshot. The axioms about properties are few, and are read again. A large
-//! hierarchy of classes is taken over from another snapshot, if the log's leader says that no commit between the two has
-//! written its predicates.
+//! Where writes never stop, each query has a new snapshot. So the axioms are taken over from another, if the log's leader says
+//! that no commit between the two has written their predicates. If some have changed, the classes may still be kept.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use futures::future::try_join_all;
-use futures::try_join;
+use futures::{join, try_join};
 use hexad_infer::{Classes, Ontology, Properties, axioms};
 use hexad_model::{AllowedGraphs, Commit, Id, Result, TermList};
 use hexad_runtime::{Pool, Reservation};
@@ -28,12 +29,16 @@ struct Key {
     reads_relations: bool,
 }
 
+/// Those of one of [`axioms::read`]. `None` if a term has no id, so that there is no such triple. A purge can change them.
+type Ids = Option<(Id, Option<Id>)>;
+
 pub(crate) struct Known {
     key: Key,
-    commit: Commit,
+    /// All of these have the same axioms.
+    snapshots: Mutex<RangeInclusive<Commit>>,
     pub ontology: Ontology,
-    /// The ids that [`axioms::CLASS_PREDICATES`] had before the classes were read. A purge can change them.
-    class_predicates: Vec<Option<Id>>,
+    /// Those of the triples that were read, from before that.
+    ids: Vec<Ids>,
     memory: Reservation,
 }
 
@@ -43,9 +48,9 @@ impl Known {
     }
 }
 
-/// The one that was used last is last.
+/// The one that was used last is last. With them is how often any has been read.
 #[derive(Default)]
-pub(crate) struct Ontologies(Mutex<Vec<Arc<Known>>>);
+pub(crate) struct Ontologies(Mutex<Vec<Arc<Known>>>, AtomicU64);
 
 impl Ontologies {
     pub fn forget(&self) {
@@ -70,6 +75,13 @@ impl Ontologies {
     }
 }
 
+impl crate::Node {
+    /// How often it has read the axioms of an ontology.
+    pub fn axiom_reads(&self) -> u64 {
+        self.ontologies.1.load(Relaxed)
+    }
+}
+
 impl Reader<'_> {
     pub async fn ontology(&self, inference: &Inference) -> Result<Arc<Known>> {
         let (node, readable) = (self.node, &self.request.scope.graphs);
@@ -79,9 +91,27 @@ impl Reader<'_> {
         };
         let (is_committed, purge) = (self.request.overlay.is_none(), node.log().layout().purge);
         let earlier = node.ontologies.get(&key).filter(|_| is_committed);
-        if let Some(known) = earlier.as_ref().filter(|known| known.commit == self.commit) {
+        if let Some(known) = earlier.as_ref().filter(|known| known.snapshots.lock().contains(&self.commit)) {
             return Ok(known.clone());
         }
+        // How long it takes would tell a limited client of hidden writes.
+        let (ids, unchanged) = match readable.is_all() && is_committed {
+            true => self.compare(inference, earlier.as_deref()).await?,
+            false => Default::default(),
+        };
+        let unless_changed = |count| earlier.as_ref().filter(|_| unchanged >= count);
+        if let Some(known) = unless_changed(ids.len().max(1)) {
+            let mut snapshots = known.snapshots.lock();
+            *snapshots = self.commit.min(*snapshots.start())..=self.commit.max(*snapshots.end());
+            return Ok(known.clone());
+        }
+        node.ontologies.1.fetch_add(1, Relaxed);
+        let classes = async {
+            match unless_changed(axioms::CLASS_PREDICATES.len()) {
+                Some(known) => Ok(known.ontology.classes.clone()),
+                None => self.classes(&key.axioms).await,
+            }
+        };
 
         let restricted = async {
             match inference.reads_relations {
@@ -89,13 +119,18 @@ impl Reader<'_> {
                 false => Ok(Default::default()),
             }
         };
-        let ((classes, class_predicates), properties, restricted) =
-            try_join!(self.classes(&key.axioms, earlier), self.properties(&key.axioms), restricted)?;
+        let (classes, properties, restricted) = try_join!(classes, self.properties(&key.axioms), restricted)?;
         let (ontology, memory) = (Ontology { classes, properties, restricted }, &node.env().memory);
         let (mut held, bytes_max) = (memory.overhead(Pool::Query), memory.limit(Pool::Query) / POOL_PARTS);
         reserve(&mut held, ontology.size_bytes(), self.room_bytes())?;
         let is_kept = is_committed && held.bytes() <= bytes_max;
-        let known = Arc::new(Known { key, commit: self.commit, ontology, class_predicates, memory: held });
+        let known = Arc::new(Known {
+            key,
+            snapshots: Mutex::new(self.commit..=self.commit),
+            ontology,
+            ids,
+            memory: held,
+        });
         // It may hold text that a purge has erased meanwhile.
         if is_kept && node.log().layout().purge == purge {
             node.ontologies.put(known.clone(), bytes_max);
@@ -113,39 +148,42 @@ impl Reader<'_> {
         self.node.env().tasks.blocking(build).await
     }
 
-    async fn classes(
-        &self,
-        graphs: &AllowedGraphs,
-        earlier: Option<Arc<Known>>,
-    ) -> Result<(Arc<Classes>, Vec<Option<Id>>)> {
-        let mut predicates = Vec::new();
-        // How long it takes would tell a limited client of hidden writes.
-        if self.request.scope.graphs.is_all()
-            && earlier.as_ref().is_none_or(|it| it.ontology.classes.is_large())
-        {
-            let mut terms = TermList::default();
-            axioms::CLASS_PREDICATES
-                .iter()
-                .for_each(|&name| terms.push_parts(oxrdf::TermRef::from(name).into()));
-            let at_least = earlier.as_ref().map_or(0, |it| it.commit).max(self.latest.commit);
-            predicates = self.node.find(&terms, at_least, self.request.deadline).await?.ids;
-            if let Some(earlier) = earlier.filter(|it| it.class_predicates == predicates)
-                && self.are_unchanged(&predicates, earlier.commit).await
-            {
-                return Ok((earlier.ontology.classes.clone(), predicates));
-            }
-        }
+    async fn classes(&self, graphs: &AllowedGraphs) -> Result<Arc<Classes>> {
         let (triples, memory) = self.triples(&axioms::CLASSES, graphs).await?;
         let build = move || (Classes::new(&triples), memory);
-        Ok((Arc::new(self.node.env().tasks.blocking(build).await.0), predicates))
+        Ok(Arc::new(self.node.env().tasks.blocking(build).await.0))
     }
 
-    /// Whether the triples of these `predicates` are known to be those of the `other` snapshot. One without an id has none.
-    async fn are_unchanged(&self, predicates: &[Option<Id>], other: Commit) -> bool {
-        let ask = |&predicate| async move {
-            let snapshots = self.node.log().unchanged(predicate).await;
-            snapshots.filter(|it| it.contains(&other) && it.contains(&self.commit)).ok_or(())
+    /// The ids that [`axioms::read`] has now, and how many of the first are known to have the triples that they had `earlier`.
+    async fn compare(&self, inference: &Inference, earlier: Option<&Known>) -> Result<(Vec<Ids>, usize)> {
+        let (read, mut terms) = (|| axioms::read(inference.reads_relations), TermList::default());
+        let names =
+            BTreeSet::from_iter(read().flat_map(|(predicate, object)| [predicate].into_iter().chain(object)));
+        names.iter().for_each(|&name| terms.push_parts(oxrdf::TermRef::from(name).into()));
+        let (other, old_ids) = earlier.map_or((0, &[][..]), |it| (*it.snapshots.lock().end(), &it.ids));
+        let stretches = async {
+            let asked = Vec::from_iter(old_ids.iter().flatten().copied());
+            if asked.is_empty() {
+                None
+            } else {
+                timeout(TIMEOUT_MIN, self.node.log().each_unchanged(asked)).await.ok()?
+            }
         };
-        matches!(timeout(TIMEOUT_MIN, try_join_all(predicates.iter().flatten().map(ask))).await, Ok(Ok(_)))
+        let (found, stretches) =
+            join!(self.node.find(&terms, other.max(self.latest.commit), self.request.deadline), stretches);
+        let found = BTreeMap::from_iter(names.into_iter().zip(found?.ids));
+        let ids = Vec::from_iter(read().map(|(predicate, object)| match object {
+            None => Some((found[&predicate]?, None)),
+            Some(object) => Some((found[&predicate]?, Some(found[&object]?))),
+        }));
+        let mut stretches = stretches.into_iter().flatten();
+        let mut has_both =
+            || stretches.next().is_some_and(|it| it.contains(&other) && it.contains(&self.commit));
+        let unchanged = ids
+            .iter()
+            .zip(old_ids)
+            .take_while(|(new, old)| new == old && (old.is_none() || has_both()))
+            .count();
+        Ok((ids, unchanged))
     }
 }
