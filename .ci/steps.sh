@@ -282,6 +282,13 @@ step_w3c() {
   HEXAD_RDF_TESTS=$(realpath "${HEXAD_RDF_TESTS:-../shared/w3c}") suite w3c -- --ignored --nocapture
 }
 
+# SHACL, against the W3C's core tests and against pySHACL.
+step_shacl() {
+  needs packages quick-build
+  own_cores 2
+  tests/clients/shacl.sh "$HEXAD_BINARY" "${HEXAD_RDF_TESTS:-../shared/w3c}/shacl"
+}
+
 # Awkward terms, through every way in and out.
 step_round_trips() {
   needs test-build quick-build

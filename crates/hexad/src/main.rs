@@ -42,6 +42,8 @@ enum Command {
     Query(client::query::Args),
     /// Run a SPARQL update, as one commit
     Update(client::update::Args),
+    /// Check a graph against SHACL shapes, and print the report
+    Validate(client::validate::Args),
     /// Load files in bulk, all or nothing, into an empty or a live store
     #[command(after_help = "Exit status 0: committed; 1: nothing changed; 3: the outcome is unknown.")]
     Load(client::Bulk<hexad_load::LoadArgs>),
@@ -91,19 +93,23 @@ fn main() -> ExitCode {
     }
 
     // Clap's own status would be 2. To a script around `hexad load`, "nothing changed" is 1.
+    let validates = std::env::args_os().nth(1).is_some_and(|it| it == "validate");
+    let failure = if validates { client::validate::FAILED.into() } else { ExitCode::FAILURE };
     let command = match Command::try_parse() {
         Ok(command) => command,
-        Err(usage) => return ExitCode::from(u8::from(usage.print().is_err() || usage.use_stderr())),
+        Err(usage) => {
+            return if usage.print().is_err() || usage.use_stderr() { failure } else { ExitCode::SUCCESS };
+        }
     };
     let is_closed_pipe = |cause: &std::io::Error| cause.kind() == std::io::ErrorKind::BrokenPipe;
     let (status, last_words) = match run(command) {
         Ok(status) => (status, String::new()),
         // Its reader may have died, so this is a failure. But it may be `head`, so there is no message.
-        Err(error) if error.downcast_ref().is_some_and(is_closed_pipe) => (ExitCode::FAILURE, String::new()),
+        Err(error) if error.downcast_ref().is_some_and(is_closed_pipe) => (failure, String::new()),
         Err(error) if error.is::<client::InDoubt>() => {
             (hexad_load::OUTCOME_UNKNOWN.into(), format!("error: {error:#}\n"))
         }
-        Err(error) => (ExitCode::FAILURE, format!("error: {error:#}\n")),
+        Err(error) => (failure, format!("error: {error:#}\n")),
     };
     log_writer::LogWriter::finish(&last_words);
     status
@@ -135,6 +141,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Recover(args) => recover::run(args)?,
         Command::Query(args) => block_on(client::query::run(args))?,
         Command::Update(args) => return block_on(client::update::run(args)),
+        Command::Validate(args) => return block_on(client::validate::run(args)),
         Command::Load(bulk) => return block_on(bulk.run(hexad_load::load)),
         Command::Dump(bulk) => block_on(bulk.dump())?,
         Command::Backup(bulk) => block_on(bulk.run(hexad_load::backup))??,

@@ -35,7 +35,7 @@ use crate::{Problem, Server, negotiation, unsupported};
 pub const COMMIT: HeaderName = HeaderName::from_static("hexad-commit");
 const DELETES: HeaderName = HeaderName::from_static("hexad-deletes");
 const INSERTS: HeaderName = HeaderName::from_static("hexad-inserts");
-const WARNING: HeaderName = HeaderName::from_static("hexad-warning");
+pub const WARNING: HeaderName = HeaderName::from_static("hexad-warning");
 const SERVER_TIMING: HeaderName = HeaderName::from_static("server-timing");
 const QUERY_ID: HeaderName = HeaderName::from_static("hexad-query-id");
 /// How many headers an answer has, with those that every response gets.

@@ -49,6 +49,7 @@ mod prefixes;
 mod probes;
 mod problem;
 mod protocol;
+mod reading;
 mod reports;
 mod resident;
 pub mod results;
@@ -63,6 +64,7 @@ mod timing;
 mod unmapped_keys;
 mod unparsed;
 mod unsupported;
+mod validation;
 mod waiting;
 mod workbench;
 

@@ -36,12 +36,14 @@ enum Endpoint {
     Sparql,
     GraphStore,
     Void,
+    Shacl,
 }
 
 fn endpoint_at(path: &str) -> Option<Endpoint> {
     Some(match path {
         "/sparql" | "/sparql/" => Endpoint::Sparql,
         "/.well-known/void" => Endpoint::Void,
+        "/shacl" => Endpoint::Shacl,
         "/store" => Endpoint::GraphStore,
         path if path.strip_prefix("/store/").is_some_and(|graph| !graph.is_empty()) => Endpoint::GraphStore,
         _ => return None,
@@ -110,6 +112,12 @@ async fn serve(server: &Arc<Server>, endpoint: Endpoint, request: Request) -> Re
         }
         (Endpoint::GraphStore, _) => {
             Warrant::scope(warrant, Box::pin(graph_store::handle(server, head, body))).await
+        }
+        (Endpoint::Shacl, &Method::POST) => {
+            Warrant::scope(warrant, Box::pin(crate::validation::handle(server, &head, body))).await
+        }
+        (Endpoint::Shacl, method) => {
+            return ([(header::ALLOW, "POST")], method_not_allowed(method)).into_response();
         }
         (Endpoint::Void, &(Method::GET | Method::HEAD)) => {
             Warrant::scope(warrant, Box::pin(description::void(server, &head))).await

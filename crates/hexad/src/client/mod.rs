@@ -12,6 +12,7 @@ pub mod tag;
 mod text;
 pub mod token;
 pub mod update;
+pub mod validate;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};

@@ -37,7 +37,7 @@ const SPECIAL_GRAPHS: &[(&str, &str, &str)] = &[
     (
         "http://rdf4j.org/schema/rdf4j#SHACLShapeGraph",
         "RDF4J",
-        "hexad validates nothing; keep shapes in another graph",
+        "hexad validates no write; keep shapes in a file, and run `hexad validate`",
     ),
     ("tag:stardog:api:context:default", "Stardog", DEFAULT),
     ("tag:stardog:api:context:*", "Stardog", UNION),

@@ -1,0 +1,177 @@
+//! `hexad validate` and `/shacl`. `clients/shacl.py` compares their verdicts with the W3C's and with pySHACL's.
+
+use hexad_tests::{Cluster, Reply, Request};
+
+const PREFIXES: &str = "PREFIX : <urn:> PREFIX sh: <http://www.w3.org/ns/shacl#> PREFIX xsd: <http://www.w3.org/2001/XMLSchema#>";
+const CONSENT: &str =
+    ":S sh:targetClass :Sample; sh:property [ sh:path :consent; sh:minCount 1; sh:datatype xsd:date ] .";
+
+fn update(cluster: &Cluster, text: &str) -> u64 {
+    cluster.update(1, &format!("{PREFIXES} {text}")).ok().commit()
+}
+
+fn validate(cluster: &Cluster, parameters: &str, shapes: &str) -> Reply {
+    Request::send_until_admitted(|| {
+        cluster
+            .request(1, "POST", &format!("/shacl?{parameters}"))
+            .body("text/turtle", format!("{PREFIXES} {shapes}"))
+    })
+}
+
+#[track_caller]
+fn results(reply: Reply) -> usize {
+    let (reply, count) = (reply.ok(), |reply: &Reply| reply.text().matches("a sh:ValidationResult").count());
+    assert_eq!(reply.header("hexad-conforms") == Some("true"), reply.text().contains("sh:conforms true"));
+    count(&reply)
+}
+
+#[test]
+fn a_release_is_published_only_once_it_conforms() {
+    let cluster = Cluster::builder().nodes(3).flag("--shards=4").start();
+    let file = cluster.dir().join("shapes.ttl");
+    std::fs::write(&file, format!("{PREFIXES} {CONSENT}")).unwrap();
+    let run = |args: &[&str]| {
+        let start = ["validate", "--endpoint", cluster.url(2), "--shapes", file.to_str().unwrap()];
+        let output = cluster.hexad(&[&start, args].concat());
+        (output.status.code().unwrap(), String::from_utf8(output.stdout).unwrap())
+    };
+    let broken = update(
+        &cluster,
+        "INSERT DATA { GRAPH :staging { :a a :Plasma . :b a :Sample; :consent '2020-02-30'^^xsd:date } GRAPH :onto { :Plasma rdfs:subClassOf :Sample } }",
+    );
+    let (status, report) = run(&["--graph=urn:staging", "--graph=urn:onto"]);
+    assert!(
+        status == 1
+            && report.contains("sh:focusNode <urn:a>")
+            && report.contains("sh:DatatypeConstraintComponent"),
+        "{report}"
+    );
+    assert!(!run(&["--graph=urn:staging"]).1.contains("<urn:a>"));
+
+    update(
+        &cluster,
+        "DROP GRAPH :staging; INSERT DATA { GRAPH :staging { :b a :Sample; :consent '2020-02-29'^^xsd:date } }",
+    );
+    assert_eq!(run(&["--graph=urn:staging"]).0, 0);
+    assert_eq!(run(&["--graph=union", &format!("--at={broken}")]).0, 1);
+    for error in ["--graph=urn:stagign", "--at=no-such-tag", "--misspelt"] {
+        assert_eq!(run(&[error]), (2, String::new()), "{error}");
+    }
+    update(&cluster, "MOVE :staging TO :samples");
+    cluster.kill(3);
+    assert_eq!(run(&["--graph=urn:samples"]).0, 0);
+}
+
+#[test]
+fn a_shape_that_cannot_be_checked_is_an_error() {
+    let cluster = Cluster::start(1);
+    update(&cluster, "INSERT DATA { :a a :Sample; :p 'x' }");
+    let doubling = String::from_iter((0..30).map(|n| format!(":D{n} sh:and (:D{0} :D{0}) . ", n + 1)));
+    for (shapes, words) in [
+        ("sh:sparql [ sh:select 'SELECT $this {}' ]", "sh:sparql is not in SHACL Core"),
+        ("sh:property [ sh:path :p; sh:mincount 1 ]", "the shape for <urn:p>, in the shape <urn:S>"),
+        ("sh:property [ sh:path :p; sh:node :S ]", "leads back to itself"),
+        ("sh:property :Elsewhere", "has no sh:path"),
+        ("sh:property [ sh:path _:loop ] . _:loop sh:inversePath _:loop", "contains itself"),
+        ("sh:property [ sh:path :p; sh:minCount 'one' ]", "whole number"),
+        ("sh:property [ sh:path :p; sh:pattern '(' ]", "regular expression"),
+        ("sh:in :list", "list is malformed"),
+        (":own 1 . :Own sh:parameter [ sh:path :own ]", "<urn:own> belongs to a constraint component"),
+        ("sh:class :C . :T sh:target [ a sh:SPARQLTarget ]", "sh:target is not"),
+    ] {
+        let reply = validate(&cluster, "default", &format!(":S sh:targetClass :Sample; {shapes} ."));
+        assert!(reply.status == 400 && reply.text().contains(words), "{shapes}: {}", reply.text());
+    }
+    let huge = validate(
+        &cluster,
+        "default",
+        &format!(":S sh:targetClass :Sample; sh:node :D0 . {doubling} :D30 sh:class :C ."),
+    );
+    assert!([400, 422].contains(&huge.status), "{}", huge.text());
+    for (parameters, shapes) in
+        [("default", ""), ("default", ":a :b :c ."), ("", CONSENT), ("default&infer=true", CONSENT)]
+    {
+        assert_eq!(validate(&cluster, parameters, shapes).status, 400, "{parameters}: {shapes}");
+    }
+    assert_eq!(
+        results(validate(
+            &cluster,
+            "default",
+            ":S sh:targetClass :Sample; sh:deactivated true; sh:sparql [] ."
+        )),
+        0
+    );
+    let idle = validate(&cluster, "default", ":S sh:targetClass :Smaple; sh:nodeKind sh:Literal .");
+    assert!(idle.header("hexad-warning").unwrap().contains("nothing was checked"));
+}
+
+#[test]
+fn the_text_of_shapes_and_data_stays_text() {
+    let cluster = Cluster::start(1);
+    let awkward = r#""\\u0022 \" } ) \n # '""#;
+    update(&cluster, &format!("INSERT DATA {{ :a :p {awkward}, 01 }}"));
+    let shape =
+        |list: &str| format!(":S sh:targetNode :a; sh:path :p; sh:in ({list}); sh:message {awkward} .");
+    assert_eq!(results(validate(&cluster, "default", &shape(&format!("{awkward} 01")))), 0);
+    let report = validate(&cluster, "default", &shape("1")).ok().text();
+    cluster.request(1, "PUT", "/store?graph=urn:report").body("text/turtle", report).send().ok();
+    let same =
+        "SELECT (COUNT(*) AS ?n) { <urn:a> ?p ?o GRAPH ?g { [] <http://www.w3.org/ns/shacl#value> ?o } }";
+    assert_eq!(cluster.select(1, same), [["2"]]);
+}
+
+#[test]
+fn a_report_is_bounded_and_says_when_it_is_cut() {
+    let cluster = Cluster::builder().nodes(1).memory("128MiB").start();
+    update(
+        &cluster,
+        &format!("INSERT DATA {{ {} }}", String::from_iter((0..30).map(|n| format!(":s{n} a :Sample . ")))),
+    );
+    for (limit, count, is_cut) in [(30, 30, false), (29, 29, true), (0, 0, true)] {
+        let reply = validate(&cluster, &format!("default&limit={limit}"), CONSENT);
+        assert_eq!(
+            (reply.header("hexad-warning").is_some(), reply.text().contains("is cut")),
+            (is_cut, is_cut)
+        );
+        assert_eq!(reply.header("hexad-conforms"), Some("false"));
+        assert_eq!(results(reply), count);
+    }
+    for n in 0..30 {
+        update(&cluster, &format!("INSERT DATA {{ :s{n} :consent '{n}{}' }}", "x".repeat(500_000)));
+    }
+    let reply = validate(&cluster, "default", CONSENT).ok();
+    assert!(reply.text().contains("is cut") && reply.text().len() < 8 << 20);
+}
+
+#[test]
+fn a_token_validates_only_what_it_may_read() {
+    let (builder, admin) = Cluster::builder().nodes(1).asking_for_tokens();
+    let mut cluster = builder.start();
+    cluster.token = Some(admin);
+    update(
+        &cluster,
+        "INSERT DATA { GRAPH :open { :a a :Sample } GRAPH :secret { :b a :Sample . :a :consent 'no' } }",
+    );
+    assert!(validate(&cluster, "graph=union", CONSENT).text().contains("\"no\""));
+    let made = cluster.hexad(&[
+        "token",
+        "create",
+        "t",
+        "--role=read",
+        "--read-graph=urn:open",
+        "--endpoint",
+        cluster.url(1),
+    ]);
+    cluster.token = Some(String::from_utf8(made.stdout).unwrap().trim().into());
+    let report = validate(&cluster, "graph=union", CONSENT).ok().text();
+    assert!(
+        report.contains("MinCount") && !report.contains("<urn:b>") && !report.contains("\"no\""),
+        "{report}"
+    );
+    assert_eq!(
+        ["graph=urn:secret", "graph=urn:absent"].map(|it| validate(&cluster, it, CONSENT).status),
+        [404; 2]
+    );
+    cluster.token = None;
+    assert_eq!(validate(&cluster, "graph=urn:open", CONSENT).status, 401);
+}
