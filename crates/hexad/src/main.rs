@@ -59,6 +59,8 @@ enum Command {
     Tag(client::tag::Command),
     /// List the commits, newest first, with their time, who made them, and the graphs that they wrote
     Log(client::log::Args),
+    /// List who read which graphs, and who was refused, on all nodes
+    Audit(client::audit::Args),
     /// Undo what one commit changed, by a new commit, unless later ones have changed the same triples
     #[command(after_help = "Exit status 0: committed; 1: nothing changed; 3: the outcome is unknown.")]
     Revert(client::update::RevertArgs),
@@ -148,6 +150,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Restore(bulk) => return block_on(bulk.run(hexad_load::restore)),
         Command::Tag(command) => block_on(command.run())?,
         Command::Log(args) => block_on(client::log::run(args))?,
+        Command::Audit(args) => block_on(client::audit::run(args))?,
         Command::Revert(args) => return block_on(client::update::revert(args)),
         Command::Purge(args) => return block_on(client::purge::run(args)),
         Command::Generate(args) => args.run()?,

@@ -8,6 +8,7 @@
 mod anchors;
 mod cycle;
 mod describe;
+mod graphs_read;
 mod identity;
 mod labels;
 mod lower;

@@ -18,6 +18,7 @@ use tokio::sync::{SetOnce, mpsc};
 use tokio::time::Instant;
 
 use crate::access::{Check, Client};
+use crate::audit::Note;
 use crate::coding::{Coding, Compressor};
 use crate::connections::Connection;
 use crate::frames::Frame;
@@ -112,6 +113,7 @@ impl Question {
             held_bytes: room.as_ref().map_or(0, Room::query_pool_bytes),
             held_up: Client::of(head).held_up,
         };
+        Note::of(server, head).inspect(|note| note.statement(&request.query, request.union_default_graph));
         // The check of a token confirms the snapshot.
         job.account.charge(Wait::Snapshot, request.held_up);
         // The waits of each node would tell of the other graphs.

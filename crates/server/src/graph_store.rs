@@ -86,6 +86,12 @@ async fn write(server: &Arc<Server>, client: &Client, head: Parts, body: Body) -
     let mut parameters = Parameters::of_url(&head)?;
     let deadline = server.deadline(client.arrived, parameters.take_timeout()?);
     let named = named_graph(server, &head, &mut parameters);
+    if let (Some(note), Ok(Some(graph))) = (crate::audit::Note::of(server, &head), &named) {
+        note.graphs(hexad_model::AllowedGraphs::new(vec![match graph {
+            GraphName::NamedNode(iri) => hexad_model::GraphRule::Iri(iri.as_str().into()),
+            GraphName::DefaultGraph => hexad_model::GraphRule::Default,
+        }]));
+    }
     let text = match &named {
         Ok(Some(graph)) => format!("{} {graph}", head.method),
         _ => format!("{} /store", head.method),

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use crate::access::Client;
 use crate::admin::orders;
+use crate::audit::Note;
 use crate::idempotency::ClientKey;
 use crate::limits::Admitted;
 use crate::parameters::Parameters;
@@ -30,6 +31,7 @@ const PATHS_BEFORE_UPGRADE: [&str; 4] = ["/admin/upgrade", "/admin/cluster", "/a
 /// Leaves the [`Client`] among the request's extensions. The request keeps the result until it is answered.
 pub async fn admit<'a>(server: &'a Server, role: Role, head: &mut Parts) -> Result<Admitted<'a>, Problem> {
     let client = Client::identify(server, head).await?;
+    Note::of(server, head).inspect(|note| note.client(&client));
     client.require(role)?;
     if !PATHS_BEFORE_UPGRADE.contains(&head.uri.path()) {
         server.node.log().layout().format.check_is_served()?;
@@ -59,7 +61,20 @@ pub async fn admit<'a>(server: &'a Server, role: Role, head: &mut Parts) -> Resu
 }
 
 /// Stands before every route. It is a plain function, because each layer of a router is copied for every request.
-pub async fn handle(server: &Arc<Server>, router: &Router, request: Request) -> Response {
+pub fn handle<'a>(
+    server: &'a Arc<Server>,
+    router: &'a Router,
+    request: Request,
+) -> impl Future<Output = Response> + 'a {
+    match &server.audit {
+        None => answer(server, router, request).left_future(),
+        Some(audit) => {
+            Box::pin(audit.around(request, move |it| Box::pin(answer(server, router, it)))).right_future()
+        }
+    }
+}
+
+async fn answer(server: &Arc<Server>, router: &Router, request: Request) -> Response {
     let list = request.headers().get(header::ACCESS_CONTROL_REQUEST_HEADERS);
     let mut response = if list.is_some_and(|list| list.len() > PREFLIGHT_LIST_BYTES_MAX) {
         let detail = format!("Access-Control-Request-Headers may have {PREFLIGHT_LIST_BYTES_MAX} bytes");

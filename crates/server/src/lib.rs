@@ -13,6 +13,7 @@ mod access;
 mod admin;
 mod answer;
 mod arrival;
+mod audit;
 mod body;
 mod clocks;
 mod coding;
@@ -78,6 +79,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use admin::tokens::{check_token_name, new_token, parse_token_lifetime, token_hash};
 pub use admin::{NOT_MEMBERS, ORDER_STUCK};
+pub use audit::{AuditPage, AuditRecord};
 pub use listen::Listener;
 pub use oidc::check_provider;
 pub use prefixes::PREFIXES_USED_MAX;
@@ -110,6 +112,7 @@ pub struct Server {
     limits: limits::Limits,
     running: running::Running,
     metrics: metrics::Metrics,
+    audit: Option<audit::Audit>,
     cluster_report: reports::SharedReport,
     started: Instant,
     /// Cancelled when the node is asked to stop.
@@ -127,6 +130,7 @@ impl Server {
     ) -> Result<()> {
         let server = Self::new(node, settings, &listener, stop)?;
         admin::answer_peers(&server);
+        audit::answer_peers(&server);
         listener.serve(&server, routes::router(&server)).await;
         Ok(())
     }
@@ -162,6 +166,7 @@ impl Server {
             limits: limits::Limits::default(),
             running: running::Running::default(),
             metrics: metrics::Metrics::new(&node),
+            audit: settings.audit_keep.map(|keep| audit::Audit::start(env, keep)),
             cluster_report: reports::SharedReport::new(),
             started: Instant::now(),
             draining: stop,

@@ -134,6 +134,12 @@ fn add_node(page: &mut Page, server: &Server) {
         "Readings of an ontology, for `infer`.",
         server.node.axiom_reads() as f64,
     );
+    let is_failing = server.audit.as_ref().is_some_and(crate::audit::Audit::is_failing);
+    page.gauge(
+        "hexad_audit_failing",
+        "1 if it cannot write its audit, and so gives out no data.",
+        is_failing.into(),
+    );
     let repeated = server.node.peers().repeated_calls() as f64;
     page.counter("hexad_repeated_calls_total", "Calls of queries that went to a second node.", repeated);
     page.gauge(

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use crate::access::Client;
 use crate::answer::{self, Question};
+use crate::audit::Note;
 use crate::idempotency::{ClientKey, Written, contend_once_early};
 use crate::parameters::{self, Parameters};
 use crate::plans::with_dataset;
@@ -42,7 +43,11 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
     let deadline = server.deadline(arrived, timeout);
     room.deadline = deadline;
     let key = key.with_deadline(deadline);
-    let job = |kind, text: &str| Job::new(server, kind, &client.name, text, arrived, deadline);
+    let note = Note::of(server, head);
+    let job = |kind, text: &str| {
+        note.inspect(|note| note.text(text.as_bytes()));
+        Job::new(server, kind, &client.name, text, arrived, deadline)
+    };
 
     match (parameters.take("query")?, parameters.take("update")?) {
         (Some(text), None) => {
@@ -101,9 +106,9 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
                 Err(problem) => return Err(Box::pin(key.refuse_parameters(server, problem)).await),
             };
             let job = job(Kind::Update, &text);
-            let for_work = (server.clone(), job.clone(), client.clone());
+            let for_work = (server.clone(), job.clone(), client.clone(), note.cloned());
             let work = async move {
-                let (server, job, client) = for_work;
+                let (server, job, client, note) = for_work;
                 let graphs = dataset.as_ref().map(ToString::to_string).unwrap_or_default();
                 // The log keeps fingerprints, so those of updates without the flag must never change.
                 let kind = if allow_loss { "update with allow-loss" } else { "update" };
@@ -123,6 +128,7 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
                     if let Some(dataset) = dataset {
                         set_update_dataset(&mut update, &Arc::new(dataset))?;
                     }
+                    note.inspect(|note| note.update(&update));
                     // The node checks again, but only after the documents have been fetched.
                     check_rights(&update, &client.graphs)?;
                     client.warrant.check_expiry()?;
@@ -148,7 +154,10 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
         (None, None) if head.method == Method::POST => {
             Err(Problem::bad_request("there is no query or update"))
         }
-        (None, None) => description::service(server, &head.headers, &parameters.take_formats()),
+        (None, None) => {
+            note.inspect(|note| note.reads(hexad_model::AllowedGraphs::new(Vec::new())));
+            description::service(server, &head.headers, &parameters.take_formats())
+        }
     }
 }
 

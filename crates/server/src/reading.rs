@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::http::StatusCode;
 use hexad_log::ReadPoint;
-use hexad_model::{AllowedGraphs, AnswerRows, CommitNumber, Error, Result, SnapshotName};
+use hexad_model::{AllowedGraphs, AnswerRows, CommitNumber, Error, GraphRule, Result, SnapshotName};
 use hexad_node::{AnswerSink, Explain, QueryRequest, ReadScope, SnapshotChoice, Statement, despite_overload};
 use hexad_runtime::{Pool, Reservation};
 use oxrdf::{NamedNode, Term};
@@ -65,6 +65,16 @@ impl Data {
 
     pub fn is_union(&self) -> bool {
         matches!(self, Self::Union)
+    }
+
+    pub fn graphs(&self) -> AllowedGraphs {
+        match self {
+            Self::Default => AllowedGraphs::new(vec![GraphRule::Default]),
+            Self::Union => AllowedGraphs::ALL,
+            Self::Merged(graphs) => {
+                AllowedGraphs::new(graphs.iter().map(|it| GraphRule::Iri(it.as_str().into())).collect())
+            }
+        }
     }
 
     pub fn select(&self, columns: &str, pattern: &str) -> String {

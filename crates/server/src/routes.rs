@@ -145,6 +145,7 @@ pub fn router(server: &Arc<Server>) -> Router {
             conditions::refuse_unsupported(&head.headers)?;
             conditions::refuse_conditional(&head.headers, "this request")?;
         }
+        crate::audit::Announcement::make(&head).await?;
         let warrant = Some(Client::of(&head).warrant);
         Ok(Warrant::scope(warrant, next.run(Request::from_parts(head, body))).await)
     }
@@ -161,6 +162,7 @@ pub fn router(server: &Arc<Server>) -> Router {
         .merge(needing(Role::Admin, history::admin_routes()))
         .merge(needing(Role::Write, admin::confined_routes()))
         .merge(needing(Role::Admin, admin::routes()))
+        .merge(needing(Role::Admin, crate::audit::routes()))
         .fallback(async |uri: Uri| {
             Problem::new(StatusCode::NOT_FOUND, format!("there is nothing at {}; try /sparql", uri.path()))
         })

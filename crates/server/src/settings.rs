@@ -28,6 +28,11 @@ pub struct Settings {
     /// Requests that take longer are logged with their text.
     #[serde(with = "humantime_serde")]
     pub slow_query: Duration,
+    // Off by default. It shows who read which graphs. It is off because each answer then waits for a sync, and a node
+    // whose disk fails gives out no data. Turn it on for data about people. journal/audit.md has its cost.
+    /// For how long the records of who read what are kept. Without it there are none.
+    #[serde(deserialize_with = "audit_keep")]
+    pub audit_keep: Option<Duration>,
     /// How long a client may leave an answer unread, or a request unfinished.
     #[serde(with = "humantime_serde")]
     pub patience: Duration,
@@ -105,6 +110,16 @@ impl Settings {
     }
 }
 
+/// A 0 is meant as "for ever" as often as "never".
+fn audit_keep<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Duration>, D::Error> {
+    match humantime_serde::deserialize::<Duration, D>(deserializer)? {
+        keep if keep < Duration::from_secs(1) => {
+            Err(D::Error::custom("give a time such as \"90d\", or leave it out"))
+        }
+        keep => Ok(Some(keep)),
+    }
+}
+
 fn base_iri<'de, D: Deserializer<'de>>(deserializer: D) -> Result<NamedNode, D::Error> {
     let text = String::deserialize(deserializer)?;
     if !text.ends_with('/') || text.contains(['?', '#']) {
@@ -120,6 +135,7 @@ impl Default for Settings {
             axiom_graphs: inference::default_graph(),
             timeout: Duration::from_secs(60),
             slow_query: Duration::from_secs(1),
+            audit_keep: None,
             patience: Duration::from_secs(30),
             drain_time_max: Duration::from_secs(20),
             spool_bytes_max: 8 << 30,

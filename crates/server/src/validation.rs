@@ -55,6 +55,10 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
         .ok_or_else(|| Problem::bad_request(format!("`limit` is a number of results up to {RESULTS_MAX}")))?;
     parameters.refuse_unknown("a validation")?;
     conditions::refuse_if_match(&head.headers)?;
+    if let Some(note) = crate::audit::Note::of(server, head) {
+        note.text(&bytes);
+        note.reads(data.graphs());
+    }
     let documents = documents::in_body(&head.headers, bytes.into()).await?;
     let base = parameters::stable_iri(server, head.uri.path())?;
 

@@ -54,3 +54,7 @@ pub fn routes() -> Router<Arc<Server>> {
         routes.route(path, get(move || std::future::ready((headers.clone(), text))))
     })
 }
+
+pub fn has_file(path: &str) -> bool {
+    FILES.iter().any(|file| file.0 == path)
+}

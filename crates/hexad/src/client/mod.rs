@@ -1,5 +1,6 @@
 //! What every command needs to talk to a node, and the commands that do little else.
 
+pub mod audit;
 mod bulk;
 mod cut_off;
 mod inference;

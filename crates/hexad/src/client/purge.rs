@@ -82,5 +82,6 @@ async fn follow(endpoint: &Endpoint, has_answered: bool) -> Result<()> {
         sleep(ORDER_INTERVAL).await;
     }
     println!("Purged. Backups, dumps and logs that other programs collect are as they were.");
+    println!("So is any audit, whose records still name graphs, and hold no query's text.");
     Ok(())
 }

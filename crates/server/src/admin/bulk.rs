@@ -57,7 +57,7 @@ pub fn routes() -> Router<Arc<Server>> {
         .route(TermsOf::PATH, post(answer_terms))
         .route(CountQuads::PATH, post(answer::<CountQuads>))
         .route(CountTriples::PATH, post(answer::<CountTriples>))
-        .route(QuadsAfter::PATH, post(answer::<QuadsAfter>))
+        .route(QuadsAfter::PATH, post(answer_quads))
         .route(SetBands::PATH, post(answer::<SetBands>))
         .route(ListStaged::PATH, post(answer::<ListStaged>))
         .route(WriteQuads::PATH, post(write::<WriteQuads>))
@@ -321,6 +321,20 @@ async fn carry_out<C: Order>(
         (Ok(()), None) => order.answer(&server.node).await,
     };
     answer_with(&server, &connection, None, &headers, body, carry_out).await
+}
+
+async fn answer_quads(
+    State(server): State<Arc<Server>>,
+    Extension(connection): Extension<Connection>,
+    note: Option<Extension<crate::audit::Note>>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, Problem> {
+    answer_with(&server, &connection, None, &headers, body, |call: QuadsAfter| {
+        note.inspect(|note| note.commit(server.node.number_of(call.at)));
+        call.answer(&server.node)
+    })
+    .await
 }
 
 async fn answer_terms(
