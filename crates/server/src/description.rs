@@ -1,20 +1,12 @@
-//! What the endpoint says of itself: the [service description](https://www.w3.org/TR/sparql11-service-description/),
-//! and [VoID](https://www.w3.org/TR/void/).
+//! What the endpoint says of itself: the [service description](https://www.w3.org/TR/sparql11-service-description/).
 
-use std::sync::Arc;
-
-use axum::http::request::Parts;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use hexad_model::{AnswerRows, Error, Term};
 use oxrdfio::{RdfFormat, RdfParser};
-use tokio::time::Instant;
 
-use crate::access::Client;
-use crate::answer::Question;
-use crate::parameters::{Parameters, header_list, own_url};
+use crate::parameters::{header_list, own_url};
 use crate::results::{Format, ResultWriter, Shape};
-use crate::running::{Job, Kind};
 use crate::{Problem, Server, conditions, negotiation};
 
 /// `formats` are the values of the request's `format`.
@@ -36,8 +28,18 @@ pub fn service(server: &Server, headers: &HeaderMap, formats: &[String]) -> Resu
             sd:defaultEntailmentRegime <http://www.w3.org/ns/entailment/Simple> ;
             sd:defaultDataset [ a sd:Dataset ; sd:defaultGraph [ a sd:Graph ] ] ."
     );
+    let accept = header_list(headers, header::ACCEPT);
+    let format = negotiation::by_parameter(&Shape::Triples, formats)?
+        .or_else(|| Format::negotiate(&Shape::Triples, &accept))
+        .unwrap_or(Format::Turtle);
+    let headers = [(header::CONTENT_TYPE, format.content_type()), (header::VARY, "Accept")];
+    Ok((headers, in_format(&turtle, format)?).into_response())
+}
+
+/// The triples of a document that the server has written itself.
+pub fn in_format(turtle: &str, format: Format) -> Result<Vec<u8>, Error> {
     let mut batch = AnswerRows { width: 3, ..AnswerRows::default() };
-    for quad in RdfParser::from_format(RdfFormat::Turtle).for_slice(&turtle) {
+    for quad in RdfParser::from_format(RdfFormat::Turtle).for_slice(turtle) {
         let quad = quad.map_err(|error| Error::Internal(error.to_string()))?;
         for term in
             [Term::from_rdf(&quad.subject), Term::from_rdf(&quad.predicate), Term::from_rdf(&quad.object)]
@@ -47,10 +49,6 @@ pub fn service(server: &Server, headers: &HeaderMap, formats: &[String]) -> Resu
         }
         batch.rows += 1;
     }
-    let accept = header_list(headers, header::ACCEPT);
-    let format = negotiation::by_parameter(&Shape::Triples, formats)?
-        .or_else(|| Format::negotiate(&Shape::Triples, &accept))
-        .unwrap_or(Format::Turtle);
     let (mut writer, mut out) = (ResultWriter::new(format, &Shape::Triples), Vec::new());
     writer.begin(&mut out);
     for row in 0..batch.rows {
@@ -59,35 +57,5 @@ pub fn service(server: &Server, headers: &HeaderMap, formats: &[String]) -> Resu
         }
     }
     writer.end(&mut out)?;
-    Ok(([(header::CONTENT_TYPE, format.content_type()), (header::VARY, "Accept")], out).into_response())
-}
-
-/// Exact counts of all graphs that the client may read, as one, from an ordinary query with an ordinary query's limits.
-pub async fn void(server: &Arc<Server>, head: &Parts) -> Result<Response, Problem> {
-    const QUERY: &str = "
-        PREFIX void: <http://rdfs.org/ns/void#>
-        CONSTRUCT {
-            <> a void:DatasetDescription ; <http://xmlns.com/foaf/0.1/primaryTopic> <#dataset> .
-            <#dataset> a void:Dataset ; void:sparqlEndpoint </sparql> ; void:triples ?all ;
-                void:propertyPartition ?byProperty ; void:classPartition ?byClass .
-            ?byProperty void:property ?property ; void:triples ?triples .
-            ?byClass void:class ?class ; void:entities ?entities .
-        } WHERE {
-            { SELECT (COUNT(*) AS ?all) { ?s ?p ?o } } UNION {
-                { SELECT ?property (COUNT(*) AS ?triples) { ?s ?property ?o } GROUP BY ?property }
-                BIND(IRI(CONCAT('#property-', MD5(STR(?property)))) AS ?byProperty)
-            } UNION {
-                { SELECT ?class (COUNT(*) AS ?entities) { ?s a ?class } GROUP BY ?class }
-                BIND(IRI(CONCAT('#class-', MD5(STR(?class)))) AS ?byClass)
-            }
-        }";
-    conditions::refuse_if_match(&head.headers)?;
-    let (arrived, mut parameters) = (Instant::now(), Parameters::of_url(head)?);
-    let deadline = server.deadline(arrived, parameters.take_timeout()?);
-    let union = parameters.take_flag("union-default-graph")?.unwrap_or(true);
-    parameters.add("union-default-graph", union.to_string());
-    let base = own_url(server, &head.headers, head.uri.path())?;
-    let query = hexad_sparql::parse_query(QUERY, Some(base.as_str()))?;
-    let job = Job::new(server, Kind::Query, &Client::of(head).name, QUERY, arrived, deadline);
-    Ok(Question::new(server, job, query.into(), None, head, &mut parameters)?.answer(server).await.0)
+    Ok(out)
 }

@@ -57,6 +57,7 @@ pub mod results;
 mod room;
 mod routes;
 mod running;
+mod schema;
 mod settings;
 mod sink;
 mod spool;
@@ -66,6 +67,7 @@ mod unmapped_keys;
 mod unparsed;
 mod unsupported;
 mod validation;
+mod void;
 mod waiting;
 mod workbench;
 

@@ -196,6 +196,12 @@ pub fn hold(memory: &mut Reservation, bytes: usize, bytes_max: usize) -> Result<
     }
 }
 
+impl Rows {
+    pub fn size_bytes(&self) -> usize {
+        self.memory.bytes()
+    }
+}
+
 impl AnswerSink for Rows {
     async fn rows(&mut self, batch: AnswerRows) -> Result<()> {
         for row in 0..batch.rows {

@@ -24,8 +24,8 @@ use tower_http::cors::{AllowHeaders, AllowOrigin, Any, CorsLayer};
 
 use crate::access::{Client, beside_check};
 use crate::{
-    Problem, Role, Server, admin, conditions, description, form_timeout, graph_store, guard, history,
-    metrics, prefixes, probes, protocol, workbench,
+    Problem, Role, Server, admin, conditions, form_timeout, graph_store, guard, history, metrics, prefixes,
+    probes, protocol, workbench,
 };
 
 const PREFLIGHT_KEPT: Duration = Duration::from_secs(3600);
@@ -120,7 +120,7 @@ async fn serve(server: &Arc<Server>, endpoint: Endpoint, request: Request) -> Re
             return ([(header::ALLOW, "POST")], method_not_allowed(method)).into_response();
         }
         (Endpoint::Void, &(Method::GET | Method::HEAD)) => {
-            Warrant::scope(warrant, Box::pin(description::void(server, &head))).await
+            Warrant::scope(warrant, Box::pin(crate::void::handle(server, &head))).await
         }
         (Endpoint::Void, method) => {
             return ([(header::ALLOW, "GET,HEAD")], method_not_allowed(method)).into_response();

@@ -3,7 +3,7 @@
 
 import { cell, link } from "./cells.js";
 import { LABELS } from "./labels.js";
-import { count, element, several, span, table } from "./page.js";
+import { ask, count, element, several, span, table } from "./page.js";
 import { ALL_GRAPHS, ANY_ORDER, isIri, quoted, select, sizes } from "./reading.js";
 import { declared, terms, vocabularyLearnt } from "./vocabulary.js";
 
@@ -73,10 +73,37 @@ export function drawData(signal) {
   const classes = listing(members, ["Class", "Members"]).catch(async () =>
     [remark("A member counts here once for each graph that has it."), await listing(byGraph("?s a ?term"), ["Class", "Triples"])]);
   const defaultGraph = total("?s ?p ?o", signal).then((size) => ["The default graph", count(size)]);
-  return element("div", { className: "columns" },
+  return element("div", {}, element("div", { className: "columns" },
     section("Graphs", listing(byGraph("GRAPH ?term { ?s ?p ?o }"), ["Graph", "Triples"], defaultGraph)),
     section("Classes", classes),
-    section("Predicates", listing(byGraph("?s ?term ?o"), ["Predicate", "Triples"])));
+    section("Predicates", listing(byGraph("?s ?term ?o"), ["Predicate", "Triples"]))),
+    section("What each class has", schema(signal)));
+}
+
+/** @param {AbortSignal} signal */
+async function schema(signal) {
+  const response = await ask(".well-known/void", { headers: { Accept: "application/n-triples" }, signal });
+  /** By subject, and then by the predicate's last name. Only IRIs and blank nodes are needed. @type {Map<string, string[]>} */
+  const objects = new Map();
+  for (const [, subject, name, object] of (await response.text()).matchAll(/^(\S+) <\S*#(\w+)> ([<_]\S+) \.$/gm)) {
+    const key = `${subject.startsWith("<") ? "dataset" : subject} ${name}`;
+    if (!objects.get(key)?.push(object)) objects.set(key, [object]);
+  }
+  const of = (/** @type {string} */ subject, /** @type {string} */ name) => objects.get(`${subject} ${name}`) ?? [];
+  const links = (/** @type {string[]} */ parts, /** @type {string} */ name) => parts.slice(0, VALUES_MAX)
+    .flatMap((part) => of(part, name)).map((term) => element("div", {}, term.startsWith("<") ? link(term.slice(1, -1)) : "a blank node"));
+  const rows = of("dataset", "classPartition").flatMap((owner) => of(owner, "propertyPartition").map((part, index) => ({ owner, part, index })));
+  const row = (/** @type {{ owner: string, part: string, index: number }} */ { owner, part, index }) => [
+    index ? "" : links([owner], "class"),
+    links([part], "property"),
+    [links(of(part, "classPartition"), "class"), links(of(part, "datatypePartition"), "datatype")],
+  ];
+  const warning = response.headers.get("Hexad-Warning");
+  return [
+    warning ? remark(`Note that ${warning}.`) : null,
+    rows.length ? table("schema", ["Class", "Property", "Leads to"], rows.slice(0, LISTED_MAX).map(row)) : remark("Nothing has a class."),
+    rows.length > LISTED_MAX ? remark(`These are the first ${count(LISTED_MAX)}.`) : null,
+  ];
 }
 
 /** @type {(text: string, signal: AbortSignal) => HTMLElement} */
