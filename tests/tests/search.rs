@@ -322,7 +322,7 @@ fn every_spelling_works_and_a_malformed_one_is_refused() {
         ("?s text:query ('a' -1)", "refused"),
         ("?s text:query ('a' 1.5)", "refused"),
         ("?s text:query ('a' 'highlight:')", "refused"),
-        ("?s text:query 'a OR b'", "refused"),
+        ("?s text:query 'a (b OR c)'", "refused"),
         ("?s text:query '*gren'", "refused"),
         ("(?s ?s) text:query 'a'", "refused"),
         ("(?s 1) text:query 'a'", "refused"),
@@ -418,4 +418,37 @@ fn katakana_is_found_inside_a_compound() {
         assert_eq!(found("ウイル* 感染"), ["<urn:x:corona>"]);
         assert!(found("エンサ").is_empty());
     }
+}
+
+#[test]
+fn names_phrases_and_lists_of_names_are_found_as_they_are_typed() {
+    let cluster = Cluster::builder().nodes(3).flag("--shards=4").start();
+    let labels = "CYP2D6*4|CYP2D6*41|CYP2D6 exon 4|HLA-A*02:01|HLA-A*01:02|CD4+ T cell|CD4- T cell|IL-6|IL6|IL6 (IL-6)|IL-2, exon 6|TNF-α|small cell lung|lung cell, small";
+    let triples = labels
+        .split('|')
+        .enumerate()
+        .map(|(n, label)| format!("GRAPH <urn:g> {{ <urn:{n}> <urn:label> '{label}' }}"));
+    cluster.update(1, &format!("INSERT DATA {{ {} }}", String::from_iter(triples))).ok();
+    let found = |pattern: &str| {
+        let query =
+            format!("PREFIX text: <http://jena.apache.org/text#> SELECT ?l {{ GRAPH ?g {{ {pattern} }} }}");
+        Vec::from_iter(cluster.select(2, &query).into_iter().map(|row| row[0].replace('"', ""))).join("|")
+    };
+    for (arguments, expected) in [
+        ("'CYP2D6*4'", "CYP2D6*4|CYP2D6 exon 4"),
+        ("'HLA-A*02:01'", "HLA-A*02:01|HLA-A*01:02"),
+        ("'CD4+ T cell'", "CD4+ T cell|CD4- T cell"),
+        ("'IL6'", "IL6|IL-6|IL6 (IL-6)"),
+        ("(<urn:label> 'IL6' 2)", "IL6|IL-6"),
+        ("'TNF-alpha'", "TNF-α"),
+        (r#"'"small cell"'"#, "small cell lung"),
+        (r#"'TNF-alpha OR "cell small" OR absent'"#, "TNF-α|lung cell, small"),
+    ] {
+        assert_eq!(found(&format!("(?s ?score ?l) text:query {arguments}")), expected, "{arguments}");
+    }
+    let each = "VALUES ?name { 'TNF-alpha' 'IL-6' 'absent' } ?s text:query (?name 1); <urn:label> ?label BIND(CONCAT(?name, '=', ?label) AS ?l)";
+    assert_eq!(found(each), "IL-6=IL-6|TNF-alpha=TNF-α");
+    let unlisted =
+        cluster.query(1, "ASK { ?x <urn:label> ?name . ?s <http://jena.apache.org/text#query> ?name }");
+    assert!(unlisted.status == 400 && unlisted.text().contains("VALUES"));
 }

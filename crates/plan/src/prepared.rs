@@ -38,6 +38,7 @@ impl Prepared {
             base_iri,
             text_bytes,
             has_service,
+            has_phrases,
         } = &self.program;
         let (mut constants, mut text_bytes) = (constants.clone(), *text_bytes);
         for (&number, argument) in self.parameters.iter().zip(arguments) {
@@ -54,6 +55,7 @@ impl Prepared {
             base_iri: base_iri.clone(),
             text_bytes,
             has_service: *has_service,
+            has_phrases: *has_phrases,
         })
     }
 }

@@ -25,6 +25,8 @@ pub struct Program {
     /// The query's length with every term written in full, which is about what one copy of its operators takes.
     pub text_bytes: usize,
     pub has_service: bool,
+    /// Whether it searches in a way that needs format 17.
+    pub has_phrases: bool,
 }
 
 /// `FROM` and `FROM NAMED`, as constants. `None` means the store's own.

@@ -124,9 +124,15 @@ functions! {
     HasWordsAndRuns,
     /// `WordsScore`, which is full only for the [spelling](hexad_text::Spelling) of its third argument. It came with format 17.
     SpellingScore,
+    /// Which of some [names](hexad_text::Names) a string has first. It came with format 17, as the next did.
+    FirstFit,
+    /// As `SpellingScore`, for the best of those names.
+    BestScore,
 }
 
-/// What the parser calls [`Function::HasWordsAndRuns`] and [`Function::SpellingScore`]. No query can, since these are not IRIs.
+/// What the parser calls the functions of a search. No query can, since these are not IRIs.
+pub(crate) const FIRST_FIT: &str = "%%firstFit";
+pub(crate) const BEST_SCORE: &str = "%%bestScore";
 pub(crate) const HAS_WORDS: &str = "%%hasWords";
 pub(crate) const WORDS_SCORE: &str = "%%wordsScore";
 
@@ -203,6 +209,8 @@ impl Expr {
                 (_, Some(name)) if let Some((function, expected)) = Math::named(name) => {
                     (Function::Math(function), expected)
                 }
+                _ if name.as_str() == FIRST_FIT => (Function::FirstFit, 2),
+                _ if name.as_str() == BEST_SCORE => (Function::BestScore, 3),
                 _ if name.as_str() == HAS_WORDS => (Function::HasWordsAndRuns, 2),
                 _ if name.as_str() == WORDS_SCORE => (Function::SpellingScore, 3),
                 // Treating it as an error in each row would give an empty answer and no hint of the reason.
@@ -352,15 +360,33 @@ impl Expr {
         Some((*column, words))
     }
 
+    /// Whether it searches for a phrase or for alternatives, for which no format before 17 has anything near enough.
+    pub fn has_phrases(&self) -> bool {
+        let is_plain =
+            |query: &str| hexad_text::Names::parse(query).is_ok_and(|names| names.plain().is_some());
+        let has = |expr: &Self| match expr {
+            Self::Call(Function::FirstFit, arguments) => {
+                matches!(&arguments[1], Self::Constant(it) if matches!(it.as_ref().parts(), TermParts::Simple(query) if !is_plain(query)))
+            }
+            _ => false,
+        };
+        self.count(has) > 0
+    }
+
     /// The nearest expression that every node of a cluster in this format knows.
     #[must_use]
     pub fn in_format(mut self, format: Format) -> Self {
         if format < Format::V17 {
-            self.edit(|expr| {
-                if let Self::Call(function @ Function::SpellingScore, arguments) = expr {
+            self.edit(|expr| match expr {
+                Self::Call(function @ (Function::SpellingScore | Function::BestScore), arguments) => {
                     *function = Function::WordsScore;
                     arguments.pop();
                 }
+                // The other spellings of a name then find nothing.
+                Self::Call(Function::FirstFit, _) => {
+                    *expr = Self::constant(Term::from_rdf(&oxrdf::Literal::from(0)))
+                }
+                _ => {}
             });
         }
         self

@@ -65,9 +65,11 @@ pub enum SearchError {
     TooLong,
     #[error(r"`*` can stand only at the end of a word. If it is part of a name, write `\\*` in the string")]
     Wildcard,
+    #[error("it has more than {0} alternatives; list the names in VALUES, and search for that variable")]
+    TooManyAlternatives(usize),
     /// Lucene would take it for an operator, and so find something else.
     #[error(
-        "`{0}` is not supported: a search finds all its words in any order, and `word*` finds a prefix. If the sign is part of a name, put a space in its place"
+        "`{0}` is not supported: a search finds all its words in any order, and `word*` finds a prefix. If the sign is part of a name, put the name in double quotes"
     )]
     Operator(&'static str),
 }

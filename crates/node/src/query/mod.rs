@@ -268,6 +268,9 @@ impl Node {
         let Queries { scheduler, admission, .. } = &self.queries;
         let program = &crate::lowering::lower(&self.env().tasks, request).await?;
         let (shape, known_layout) = (program.shape(), self.log().layout());
+        if program.has_phrases {
+            known_layout.format.require(hexad_model::Format::V17, "a search for a phrase, or with OR,")?;
+        }
         let shards = known_layout.placement.shards().len();
         let client = ClientKey::of(&request.client);
         let estimate = match request.is_part_of_update() {

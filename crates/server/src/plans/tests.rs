@@ -81,6 +81,7 @@ fn printed(parsed: Result<Parsed>) -> String {
             base_iri,
             text_bytes: _,
             has_service: _,
+            has_phrases: _,
         } = &*program;
         let numbers: Vec<usize> = constants.iter().map(|constant| constant_numbers[constant]).collect();
         Ok(format!("{:?}", (shape, select, constants, numbers, names, dataset, base_iri)))

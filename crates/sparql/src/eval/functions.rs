@@ -72,6 +72,9 @@ impl State {
             (F::SpellingScore, [text, words, query]) => {
                 self.search(function, text, words.as_simple()?, Some(query.as_simple()?))?
             }
+            (F::FirstFit | F::BestScore, [text, .., query]) => {
+                self.names(function, text, query.as_simple()?)?
+            }
             (F::Cast(datatype), [a]) => cast::cast(a, datatype)?,
             _ => self.call_on_strings(function, arguments)?,
         })

@@ -58,6 +58,7 @@ struct State {
     /// The last search, with its text.
     search: Option<(String, Box<hexad_text::Search>)>,
     spelling: Option<(String, Box<hexad_text::Spelling>)>,
+    names: Option<(String, hexad_text::Names)>,
     work: work::Work,
     /// What a row costs even without text.
     fixed_steps: usize,
@@ -79,6 +80,7 @@ impl<'e> Evaluator<'e> {
             patterns: regex::Cache::new(expr.count(Expr::is_regex_call)),
             search: None,
             spelling: None,
+            names: None,
             work: work::Work::default(),
             fixed_steps: STEPS_PER_OPERATOR * expr.count(|_| true),
             exceeded: None,

@@ -1,7 +1,7 @@
 //! The functions that [`text:query`](crate::parse) becomes.
 
 use hexad_model::Inline;
-use hexad_text::{SCORE_DIGITS, Search, Spelling};
+use hexad_text::{Names, SCORE_DIGITS, Search, Spelling};
 
 use super::State;
 use crate::Function;
@@ -11,6 +11,27 @@ use crate::value::Value;
 const STEPS_PER_BYTE_CUT: usize = 4;
 
 impl State {
+    /// For a `query` with phrases, alternatives or other spellings.
+    pub(super) fn names(
+        &mut self,
+        function: &Function,
+        text: &Value<'_>,
+        query: &str,
+    ) -> Option<Value<'static>> {
+        let (text, _) = text.as_string()?;
+        if self.names.as_ref().is_none_or(|(known, _)| known != query) {
+            self.names = Some((query.to_owned(), Names::parse(query).ok()?));
+        }
+        let spent = self.work.spend(text.len() * STEPS_PER_BYTE_CUT * self.names.as_ref()?.1.size());
+        self.within_limits(spent)?;
+        let (_, names) = self.names.as_mut()?;
+        let number = match function {
+            Function::FirstFit => Inline::Integer(names.first_fit(text)? as i64),
+            _ => Inline::Decimal { digits: names.score(text)? as i64, scale: SCORE_DIGITS },
+        };
+        number.id().map(Value::Inline)
+    }
+
     /// Only a string has words. With the `query` as it was written, its spelling counts too.
     pub(super) fn search(
         &mut self,

@@ -110,7 +110,9 @@ impl<'a> Parser<'a, '_> {
 
     fn triples_block(&mut self, group: &mut Group) -> Result<()> {
         let mut block = Triples::new(Usage::Pattern);
+        block.earlier = take(&mut group.pattern);
         self.statements(&mut block)?;
+        group.pattern = block.earlier;
         if block.paths.is_empty() {
             return self.join_to_group(group, GraphPattern::Bgp { patterns: block.triples });
         }

@@ -7,21 +7,22 @@
 //!   ORDER BY DESC(?score) LIMIT 10 }
 //! ```
 //!
+//! With phrases, alternatives or other spellings of a name, there is one such pattern for each [set of words](Names), in a `UNION`.
 //! So a search reads graphs, snapshots and rights as any triple pattern does, and an update that searches conflicts like one. That
 //! an index can find the literals is a matter for the planner.
 
 use hexad_model::Result;
-use hexad_text::{Search, plain_words};
+use hexad_text::Names;
 use oxrdf::vocab::{rdf, xsd};
 use oxrdf::{Literal, NamedNode, Variable};
 use spargebra::algebra::{Expression, Function, GraphPattern, OrderExpression};
-use spargebra::term::{NamedNodePattern, TermPattern, TriplePattern};
+use spargebra::term::{GroundTerm, NamedNodePattern, TermPattern, TriplePattern};
 
 use super::Parser;
 use super::limits::NODE_BYTES;
 use super::token::Kind;
 use super::triples::{Triples, Usage};
-use crate::expr::{HAS_WORDS, WORDS_SCORE};
+use crate::expr::{BEST_SCORE, FIRST_FIT, HAS_WORDS, WORDS_SCORE};
 
 pub(super) const TEXT_QUERY: &str = "http://jena.apache.org/text#query";
 /// The most operators that a search becomes, each with a few variables.
@@ -35,14 +36,15 @@ const NO_LANGUAGE: &str = "none";
 /// What follows `text:query`.
 struct Arguments {
     predicates: Vec<NamedNode>,
-    words: String,
-    /// The words as they were written.
+    names: Names,
+    /// The names as they were written.
     query: String,
     language: Option<String>,
     limit: Option<usize>,
 }
 
 /// What comes before it.
+#[derive(Clone)]
 struct Results {
     subject: TermPattern,
     score: Option<Variable>,
@@ -82,23 +84,61 @@ impl Parser<'_, '_> {
                 .tokens
                 .error(at, "text:query is malformed: each search needs a text:query of its own"));
         }
-        let (results, arguments) = Results::of(results)
-            .and_then(|results| Ok((results, Arguments::of(items)?)))
-            .and_then(|(results, arguments)| match (&results.subject, arguments.limit) {
-                (TermPattern::BlankNode(_), Some(_)) => {
-                    Err("with a limit, its subject cannot be a blank node".into())
-                }
-                _ => Ok((results, arguments)),
-            })
-            .map_err(|reason| self.tokens.error(at, format!("text:query is malformed: {reason}")))?;
-        self.limits
-            .spend(COPIES_OF_WORDS * (self.limits.spent_bytes - spent_bytes + results.text_bytes()))?;
-        let pattern = self.subtree(|parser| {
-            (0..OPERATORS).try_for_each(|_| parser.limits.stack_operator())?;
-            Ok(parser.search_pattern(results, arguments))
+        let malformed =
+            |parser: &Self, reason| parser.tokens.error(at, format!("text:query is malformed: {reason}"));
+        let mut results = Results::of(results).map_err(|reason| malformed(self, reason))?;
+        let item_bytes = self.limits.spent_bytes - spent_bytes + results.text_bytes();
+        let variable =
+            items.iter().find_map(|item| if let TermPattern::Variable(it) = item { Some(it) } else { None });
+        let Some(variable) = variable else {
+            let arguments =
+                Arguments::of(items.clone(), &results).map_err(|reason| malformed(self, reason))?;
+            let pattern = self.one_search(results, arguments, item_bytes)?;
+            output.paths.push((output.triples.len(), pattern));
+            return Ok(());
+        };
+        let names = listed_names(&output.earlier, variable).ok_or_else(|| {
+            malformed(self, format!("its words are a constant, or a variable that an earlier VALUES of the same group gives only strings; {variable} is not"))
         })?;
+        let score = results.score.get_or_insert_with(|| self.hidden_variable("score")).clone();
+        let (scores, mut searches) = (self.level.scores.len(), Vec::new());
+        for name in names {
+            let given = |item: &TermPattern| {
+                if *item == variable.clone().into() { name.clone().into() } else { item.clone() }
+            };
+            let arguments = Arguments::of(items.iter().map(given).collect(), &results);
+            let arguments = arguments.map_err(|reason| malformed(self, format!("for {name}, {reason}")))?;
+            let left =
+                Box::new(self.one_search(results.clone(), arguments, item_bytes + name.value().len())?);
+            let right = Box::new(GraphPattern::Values {
+                variables: vec![variable.clone()],
+                bindings: vec![vec![Some(name.clone().into())]],
+            });
+            searches.push(GraphPattern::Join { left, right });
+        }
+        self.level.scores.truncate(scores);
+        self.level.scores.push(score.into());
+        let pattern = match searches.is_empty() {
+            true => GraphPattern::Values { variables: Vec::new(), bindings: Vec::new() },
+            false => self.limits.balance(searches, |left, right| GraphPattern::Union { left, right })?,
+        };
         output.paths.push((output.triples.len(), pattern));
         Ok(())
+    }
+
+    fn one_search(
+        &mut self,
+        results: Results,
+        arguments: Arguments,
+        item_bytes: usize,
+    ) -> Result<GraphPattern> {
+        let alternatives = arguments.names.words().len();
+        self.limits.spend((COPIES_OF_WORDS + 2 * (alternatives - 1)) * item_bytes)?;
+        self.limits.count_operators(2 * (alternatives - 1))?;
+        self.subtree(|parser| {
+            (0..OPERATORS).try_for_each(|_| parser.limits.stack_operator())?;
+            parser.search_pattern(results, arguments)
+        })
     }
 
     /// Reads groups with `UNION` between them. A row comes from one arm, so the arms' searches share their sort keys.
@@ -121,7 +161,7 @@ impl Parser<'_, '_> {
         Ok(pattern)
     }
 
-    fn search_items(&mut self) -> Result<Vec<oxrdf::Term>> {
+    fn search_items(&mut self) -> Result<Vec<TermPattern>> {
         if !self.tokens.take("(")? {
             return Ok(vec![self.search_item()?]);
         }
@@ -132,28 +172,25 @@ impl Parser<'_, '_> {
         Ok(items)
     }
 
-    fn search_item(&mut self) -> Result<oxrdf::Term> {
+    fn search_item(&mut self) -> Result<TermPattern> {
         self.limits.spend(NODE_BYTES)?;
         match self.tokens.next()? {
-            token if token.kind == Kind::Variable => Err(self.tokens.error(
-                token.at,
-                format!("text:query is malformed: its arguments are constants, not {}", token.describe()),
-            )),
+            token if token.kind == Kind::Variable => Ok(self.variable_of(token)?.into()),
             token if token.is_iri() => Ok(self.iri_of(token)?.into()),
             token => Ok(self.literal_of(token, "a predicate, words or a limit for text:query")?.into()),
         }
     }
 
-    fn search_pattern(&mut self, results: Results, arguments: Arguments) -> GraphPattern {
-        let Arguments { mut predicates, words, query, language, limit } = arguments;
+    fn search_pattern(&mut self, results: Results, arguments: Arguments) -> Result<GraphPattern> {
+        let Arguments { mut predicates, names, query, language, limit } = arguments;
         let literal = results.literal.unwrap_or_else(|| self.hidden_variable("literal"));
         let call = |name: &str, texts: &[&str]| {
             let texts = texts.iter().map(|&text| Literal::from(text).into());
             let arguments = [literal.clone().into()].into_iter().chain(texts).collect();
             Expression::FunctionCall(Function::Custom(NamedNode::new_unchecked(name)), arguments)
         };
-        let mut expr = call(HAS_WORDS, &[&words]);
-        let mut require = |test| expr = Expression::And(Box::new(expr.clone()), Box::new(test));
+        let mut conditions = Vec::new();
+        let mut require = |test| conditions.push(test);
         if let Some(language) = language {
             let tag = Expression::FunctionCall(Function::Lang, vec![literal.clone().into()]);
             require(match language.eq_ignore_ascii_case(NO_LANGUAGE) {
@@ -175,16 +212,32 @@ impl Parser<'_, '_> {
         };
         let triple =
             TriplePattern { subject: results.subject.clone(), predicate, object: literal.clone().into() };
-        let mut pattern =
-            GraphPattern::Filter { expr, inner: Box::new(GraphPattern::Bgp { patterns: vec![triple] }) };
-        let mut score = call(WORDS_SCORE, &[&words, &query]);
+        let only_spelling = names.plain().filter(|_| names.words().len() == 1);
+        let arm = |(number, words): (usize, &str)| {
+            let is_first = Expression::SameTerm(
+                call(FIRST_FIT, &[&query]).into(),
+                Box::new(Literal::from(number as i64).into()),
+            );
+            let tests = conditions.iter().cloned().chain(only_spelling.is_none().then_some(is_first));
+            let expr =
+                tests.fold(call(HAS_WORDS, &[words]), |all, test| Expression::And(all.into(), test.into()));
+            GraphPattern::Filter {
+                expr,
+                inner: Box::new(GraphPattern::Bgp { patterns: vec![triple.clone()] }),
+            }
+        };
+        let arms = names.words().enumerate().map(arm).collect();
+        let mut pattern = self.limits.balance(arms, |left, right| GraphPattern::Union { left, right })?;
+        let words = names.words().next().unwrap_or_default();
+        let mut score = only_spelling
+            .map_or_else(|| call(BEST_SCORE, &[words, &query]), |it| call(WORDS_SCORE, &[words, it]));
         if let Some(variable) = results.score.clone() {
             let expression = std::mem::replace(&mut score, variable.clone().into());
             pattern = GraphPattern::Extend { inner: Box::new(pattern), variable, expression };
         }
         self.level.scores.push(score.clone());
         if limit.is_none() {
-            return pattern;
+            return Ok(pattern);
         }
         let subject =
             if let TermPattern::Variable(variable) = results.subject { Some(variable) } else { None };
@@ -209,7 +262,32 @@ impl Parser<'_, '_> {
         };
         let inner = GraphPattern::Project { inner: Box::new(inner), variables };
         let best = GraphPattern::Slice { inner: Box::new(inner), start: 0, length: limit };
-        aliases.into_iter().fold(best, |best, (hidden, variable)| alias(best, hidden, variable))
+        Ok(aliases.into_iter().fold(best, |best, (hidden, variable)| alias(best, hidden, variable)))
+    }
+}
+
+/// The different values of `variable`, if a `VALUES` that all solutions of `earlier` come from gives it only literals.
+fn listed_names<'a>(earlier: &'a GraphPattern, variable: &Variable) -> Option<Vec<&'a Literal>> {
+    let mut parts = vec![earlier];
+    loop {
+        match parts.pop()? {
+            GraphPattern::Values { variables, bindings }
+                if let Some(column) = variables.iter().position(|it| it == variable) =>
+            {
+                let names = bindings.iter().map(|row| {
+                    if let Some(GroundTerm::Literal(name)) = &row[column] { Some(name) } else { None }
+                });
+                let (mut names, mut seen) =
+                    (names.collect::<Option<Vec<_>>>()?, std::collections::HashSet::new());
+                names.retain(|&name| seen.insert(name));
+                return Some(names);
+            }
+            GraphPattern::Join { left, right } => parts.extend([&**left, right]),
+            GraphPattern::LeftJoin { left: inner, .. }
+            | GraphPattern::Minus { left: inner, .. }
+            | GraphPattern::Extend { inner, .. } => parts.push(inner),
+            _ => {}
+        }
     }
 }
 
@@ -241,22 +319,21 @@ impl Results {
 }
 
 impl Arguments {
-    fn of(items: Vec<oxrdf::Term>) -> Result<Self, String> {
+    fn of(items: Vec<TermPattern>, results: &Results) -> Result<Self, String> {
         const USAGE: &str =
             "it takes (predicate \"words\" limit \"lang:en\"), of which only the words are needed";
         let (mut predicates, mut literals) = (Vec::new(), Vec::new());
         for item in items {
             match item {
-                oxrdf::Term::NamedNode(iri) if literals.is_empty() => predicates.push(iri),
-                oxrdf::Term::Literal(literal) => literals.push(literal),
+                TermPattern::NamedNode(iri) if literals.is_empty() => predicates.push(iri),
+                TermPattern::Literal(literal) => literals.push(literal),
                 _ => return Err(USAGE.into()),
             }
         }
         let mut literals = literals.into_iter().peekable();
         let is_string = |literal: &Literal| literal.language().is_some() || literal.datatype() == xsd::STRING;
         let words = literals.next_if(is_string).ok_or(USAGE)?;
-        let plain = plain_words(words.value()).map_err(|error| error.to_string())?;
-        Search::parse(&plain).map_err(|error| error.to_string())?;
+        let names = Names::parse(words.value()).map_err(|error| error.to_string())?;
         let limit = literals.next_if(|literal| literal.datatype() == xsd::INTEGER).map(|literal| {
             let is_whole = |digits: &&str| !digits.is_empty() && digits.bytes().all(|it| it.is_ascii_digit());
             let digits =
@@ -275,7 +352,10 @@ impl Arguments {
             return Err(USAGE.into());
         }
         let (language, limit) = (language.map(str::to_owned), limit.transpose()?);
-        Ok(Self { predicates, words: plain, query: words.value().to_owned(), language, limit })
+        if limit.is_some() && matches!(results.subject, TermPattern::BlankNode(_)) {
+            return Err("with a limit, its subject cannot be a blank node".into());
+        }
+        Ok(Self { predicates, names, query: words.value().to_owned(), language, limit })
     }
 }
 

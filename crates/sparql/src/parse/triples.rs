@@ -46,11 +46,13 @@ pub(super) struct Triples {
     pub triples: Vec<TriplePattern>,
     /// The searches, and the paths that are more than a sequence of triples, each with the number of `triples` that precede it.
     pub paths: Vec<(usize, GraphPattern)>,
+    /// What the group has before them. A search may take its names from there.
+    pub earlier: GraphPattern,
 }
 
 impl Triples {
     pub fn new(usage: Usage) -> Self {
-        Self { usage, triples: Vec::new(), paths: Vec::new() }
+        Self { usage, triples: Vec::new(), paths: Vec::new(), earlier: GraphPattern::default() }
     }
 
     fn push(&mut self, subject: TermPattern, predicate: NamedNodePattern, object: TermPattern) {
