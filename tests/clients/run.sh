@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Real clients, unchanged, against a real cluster: curl, SPARQLWrapper, rdflib, pandas, polars, Comunica, Jena, a
+# Real clients, unchanged, against a real cluster: curl, SPARQLWrapper, rdflib, pandas, polars, MCP's client, Comunica, Jena, a
 # browser on the workbench, promtool on the metrics and the alerts, and a backup to an S3 server.
 #
 #   tests/clients/run.sh target/release/hexad [FOLDER FOR SCREENSHOTS]
@@ -14,7 +14,7 @@ packages=${CLIENTS_DIR:-$PWD/../../target/clients}
 port=${CLIENTS_PORT:-17878}
 
 if ! cmp --silent run.sh "$packages/installed-by"; then
-  python3 -m pip install --quiet --upgrade --target "$packages/python" 'SPARQLWrapper==2.*' 'rdflib==7.*' 'moto[s3]==5.*' flask flask-cors \
+  python3 -m pip install --quiet --upgrade --target "$packages/python" 'SPARQLWrapper==2.*' 'rdflib==7.*' 'moto[s3]==5.*' flask flask-cors mcp \
     pandas polars pyarrow
   # The date fixes the versions of their dependencies too. A later one of those has broken Comunica.
   npm install --silent --before 2026-09-15 --prefix "$packages" @comunica/query-sparql@5 playwright-core@1 node@22
@@ -42,6 +42,7 @@ with_curl() {
 with_sparqlwrapper() { python3 python_clients.py sparqlwrapper "$sparql"; }
 with_rdflib() { python3 python_clients.py rdflib "$sparql"; }
 with_data_frames() { python3 data_frames.py "$hexad" "$sparql"; }
+with_mcp() { python3 mcp_client.py "$HEXAD_ENDPOINT"; }
 with_comunica() { node comunica.cjs "$sparql"; }
 with_jena() {
   # Debian's Jena renames a package but not its resources, and cannot start until they are put beside it.
@@ -73,7 +74,7 @@ jena_class_path() {
 }
 
 passed=0 failed=0
-for client in curl sparqlwrapper rdflib data_frames comunica jena a_browser a_foreign_page promtool s3; do
+for client in curl sparqlwrapper rdflib data_frames mcp comunica jena a_browser a_foreign_page promtool s3; do
   if "with_$client"; then
     echo "ok: with $client"; passed=$((passed + 1))
   else

@@ -1,6 +1,7 @@
-//! The schema, at `/.well-known/void`.
+//! The schema, at `/.well-known/void`, and `/mcp`. `clients/mcp_client.py` has a real client for that.
 
 use hexad_tests::{Cluster, Reply};
+use serde_json::{Value, json};
 
 /// As the SIB's sparql-llm asks.
 const SCHEMA: &str = "PREFIX void: <http://rdfs.org/ns/void#> PREFIX ext: <http://ldf.fi/void-ext#>
@@ -84,4 +85,80 @@ fn a_large_store_is_sampled_and_its_rare_classes_and_properties_are_still_seen()
             ["Common type", "Common rare Rare", "Common size integer", "Rare type", "Rare size string"]
         );
     }
+}
+
+fn call(cluster: &Cluster, tool: &str, arguments: Value) -> Reply {
+    let message = json!({ "jsonrpc": "2.0", "id": 1, "method": "tools/call", "params": { "name": tool, "arguments": arguments } });
+    let request = cluster.request(1, "POST", "/mcp").header("Accept", "application/json, text/event-stream");
+    request.body("application/json", message.to_string()).send()
+}
+
+#[track_caller]
+fn answer(cluster: &Cluster, tool: &str, arguments: Value) -> Value {
+    let reply = call(cluster, tool, arguments).ok();
+    let answer = reply.json()["result"]["structuredContent"].take();
+    assert!(answer["commit"].is_u64() && answer["commit"] == reply.commit(), "{}", reply.text());
+    answer
+}
+
+#[test]
+fn a_model_only_reads_within_its_token_and_is_audited() {
+    let (builder, admin) = Cluster::builder().nodes(1).set("http.audit_keep", "'1d'").asking_for_tokens();
+    let mut cluster = builder.start();
+    cluster.token = Some(admin.clone());
+    cluster.update(1, DATA).ok();
+    let everything = json!({ "query": "SELECT ?s { ?s a ?c } ORDER BY DESC(?s)" });
+    for arguments in [
+        json!({ "query": "CLEAR ALL" }),
+        json!({ "query": "ASK {" }),
+        json!({ "query": "ASK {}", "graph": "x" }),
+        json!({}),
+    ] {
+        assert_eq!(call(&cluster, "query", arguments).ok().json()["result"]["isError"], true);
+    }
+    assert_eq!(
+        answer(&cluster, "query", everything.clone())["rows"],
+        json!([["<urn:s>"], ["<urn:d>"], ["<urn:a>"]])
+    );
+    assert_eq!(answer(&cluster, "query", json!({ "query": "ASK { ?s rdfs:label ?l }" }))["boolean"], true);
+    assert_eq!(
+        answer(&cluster, "query", json!({ "query": "DESCRIBE <urn:d>" }))["triples"]
+            .as_array()
+            .unwrap()
+            .len(),
+        2
+    );
+    let product = answer(
+        &cluster,
+        "query",
+        json!({ "query": "SELECT ?a { ?a ?b ?c . ?d ?e ?f . ?g ?h ?i . ?j ?k ?l }" }),
+    );
+    assert_eq!((product["rows"].as_array().unwrap().len(), &product["is_cut"]), (1000, &json!(true)));
+
+    let made = cluster.hexad(&[
+        "token",
+        "create",
+        "model",
+        "--role=read",
+        "--read-graph=urn:open",
+        "--endpoint",
+        cluster.url(1),
+    ]);
+    cluster.token = Some(String::from_utf8(made.stdout).unwrap().trim().into());
+    assert_eq!(answer(&cluster, "query", everything.clone())["rows"], json!([["<urn:a>"]]));
+    assert_eq!(answer(&cluster, "schema", json!({}))["classes"].as_array().unwrap().len(), 1);
+    let hits = answer(&cluster, "find", json!({ "name": "CYP2D6*4" }))["hits"].take();
+    assert_eq!(
+        json!([hits[0]["resource"], hits[0]["score"], hits[0]["class"], hits[1]]),
+        json!(["<urn:a>", 1.0, "<urn:Allele>", null])
+    );
+    assert_eq!(answer(&cluster, "find", json!({ "name": "\" } ) OR cyp" }))["hits"], json!([]));
+    cluster.token = None;
+    assert_eq!(call(&cluster, "query", everything).status, 401);
+
+    cluster.token = Some(admin);
+    let audit =
+        cluster.hexad(&["audit", "--json", "--user=model", "--graph=urn:open", "--endpoint", cluster.url(1)]);
+    let audit = String::from_utf8(audit.stdout).unwrap();
+    assert!(audit.matches("/mcp").count() == 4 && !audit.contains("\"commit\":null"), "{audit}");
 }

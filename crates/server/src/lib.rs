@@ -36,6 +36,7 @@ mod inference;
 mod limits;
 mod listen;
 mod long_documents;
+mod mcp;
 mod metrics;
 mod minted;
 mod negotiation;

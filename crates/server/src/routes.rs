@@ -37,6 +37,7 @@ enum Endpoint {
     GraphStore,
     Void,
     Shacl,
+    Mcp,
 }
 
 fn endpoint_at(path: &str) -> Option<Endpoint> {
@@ -44,6 +45,7 @@ fn endpoint_at(path: &str) -> Option<Endpoint> {
         "/sparql" | "/sparql/" => Endpoint::Sparql,
         "/.well-known/void" => Endpoint::Void,
         "/shacl" => Endpoint::Shacl,
+        "/mcp" | "/mcp/" => Endpoint::Mcp,
         "/store" => Endpoint::GraphStore,
         path if path.strip_prefix("/store/").is_some_and(|graph| !graph.is_empty()) => Endpoint::GraphStore,
         _ => return None,
@@ -116,7 +118,8 @@ async fn serve(server: &Arc<Server>, endpoint: Endpoint, request: Request) -> Re
         (Endpoint::Shacl, &Method::POST) => {
             Warrant::scope(warrant, Box::pin(crate::validation::handle(server, &head, body))).await
         }
-        (Endpoint::Shacl, method) => {
+        (Endpoint::Mcp, &Method::POST) => Box::pin(crate::mcp::handle(server, &head, body)).await,
+        (Endpoint::Shacl | Endpoint::Mcp, method) => {
             return ([(header::ALLOW, "POST")], method_not_allowed(method)).into_response();
         }
         (Endpoint::Void, &(Method::GET | Method::HEAD)) => {

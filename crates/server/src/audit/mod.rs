@@ -122,6 +122,7 @@ struct Facts {
     commit: Option<u64>,
     query: Option<String>,
     only_reads: bool,
+    status: Option<StatusCode>,
 }
 
 impl Note {
@@ -137,6 +138,11 @@ impl Note {
 
     pub fn text(&self, text: &[u8]) {
         self.0.facts.lock().query = Some(hash(&self.0.key, text));
+    }
+
+    /// For a failure that its protocol sends with a 200.
+    pub fn status(&self, status: StatusCode) {
+        self.0.facts.lock().status = Some(status);
     }
 
     pub fn commit(&self, commit: hexad_model::CommitNumber) {
@@ -302,6 +308,7 @@ impl Open<'_> {
     fn close(&mut self, status: u16, commit: Option<u64>) -> Option<files::Synced> {
         let (record, Audit { files, refusals, clock, .. }) = (self.record.take()?, self.audit);
         let mut facts = self.note.0.facts.lock();
+        let status = facts.status.map_or(status, |it| it.as_u16());
         if self.route == Route::Quiet && !matches!(status, 401 | 403) {
             return None;
         }
