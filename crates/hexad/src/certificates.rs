@@ -142,6 +142,19 @@ fn issuer_among(authorities: &[CertificateDer<'_>], key: &str) -> Result<Authori
     let public = rcgen::PublicKeyData::der_bytes(&key);
     let own = authorities.iter().find(|it| it.windows(public.len()).any(|bytes| bytes == public));
     let own = own.context("ca.key is not the key of any authority in ca.pem")?;
+    // The library takes an authority on trust, but OpenSSL, and so most clients, look at its dates.
+    let validity = x509_parser::parse_x509_certificate(own)?.1.validity().clone();
+    let (begins, ends) = (validity.not_before, validity.not_after);
+    let Some(left) = validity.time_to_expiration() else {
+        anyhow::bail!(
+            "the authority in ca.pem has expired or is not valid yet: it runs from {begins} to {ends}. Renew it first"
+        );
+    };
+    if left.whole_days() < MACHINE_DAYS as i64 {
+        eprintln!(
+            "warning: the authority in ca.pem expires on {ends}, and its certificates are no good after that."
+        );
+    }
     Ok((
         Issuer::from_ca_cert_der(own, key)?,
         roots_of(vec![own.clone().into_owned()])?.roots[0].subject.to_vec(),
@@ -307,6 +320,16 @@ mod tests {
         fs::write(folder.join("host.pem"), own + &middle.pem()).unwrap();
         shake_hands(folder).unwrap();
         check_as_peers_do(folder, "host").unwrap();
+    }
+
+    #[test]
+    fn an_authority_that_has_expired_issues_nothing() {
+        let (folder, (mut params, key)) = (tempfile::tempdir().unwrap(), organisation("old"));
+        (params.not_before, params.not_after) =
+            (rcgen::date_time_ymd(2001, 1, 1), rcgen::date_time_ymd(2002, 1, 1));
+        save(folder.path(), "ca", &key, params.self_signed(&key).unwrap().der()).unwrap();
+        let refusal = issue(folder.path(), vec![vec!["host".to_owned()]]).unwrap_err();
+        assert!(refusal.to_string().contains("expired") && !folder.path().join("host.pem").exists());
     }
 
     #[test]

@@ -20,6 +20,8 @@ const CLOCK_SKEW_SECONDS: u64 = 30;
 const POOL_SHARE_INVERSE: usize = 64;
 /// A hash, a subject, and what the cache spends on them.
 const ENTRY_BYTES: usize = 768;
+/// 114 bytes in Base64. The header does not name the curve.
+const ED448_SIGNATURE_CHARACTERS: usize = 152;
 
 /// The key with which a JWT claims to be signed.
 pub struct Signer {
@@ -37,6 +39,13 @@ impl Signer {
         // Its secret would be a key that the provider publishes.
         if header.alg.family() == AlgorithmFamily::Hmac {
             return Err(invalid("it must be signed with RSA, ECDSA or EdDSA"));
+        }
+        if header.alg == Algorithm::EdDSA
+            && jwt.rsplit('.').next().is_some_and(|it| it.len() == ED448_SIGNATURE_CHARACTERS)
+        {
+            return Err(invalid(
+                "it is signed on the curve Ed448, which is not supported; have the provider use Ed25519, ECDSA or RSA",
+            ));
         }
         if header.crit.is_some() {
             return Err(invalid("it has extensions that are marked as critical"));
@@ -159,4 +168,10 @@ impl KeySet {
         self.verified.insert(sha256.into(), subject.clone());
         Ok(subject)
     }
+}
+
+#[test]
+fn a_jwt_on_ed448_is_told_that_the_curve_is_at_fault() {
+    let refusal = |len| Signer::of(&format!("eyJhbGciOiJFZERTQSJ9.e30.{}", "A".repeat(len))).err();
+    assert!(refusal(152).unwrap().detail.contains("Ed448") && refusal(86).is_none());
 }
