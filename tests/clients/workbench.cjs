@@ -83,7 +83,7 @@ async function main(url, screenshots) {
   await shown(".errorResult", /names no commit.*may or may not/s);
   await answerOnce((route) => route.abort());
   await run("INSERT DATA { <urn:sample> <urn:aliquot> [] }");
-  await shown(".errorResult", /Failed to fetch.*may or may not/s);
+  await shown(".errorResult", /does not answer.*may or may not/s);
 
   // The table's download is the node's own answer to the query on show, whatever the editor holds by now.
   const asCsv = async (query) => (await fetch(`${url}/sparql?${new URLSearchParams({ query })}`, { headers: { Accept: "text/csv" } })).text();

@@ -39,6 +39,55 @@ async function send(form) {
 }
 
 const checks = {
+  async anAnalysisThatRunsOutOfTimeShowsItsStagesAndOffersMore(page) {
+    await page.route(/explain=analyze(?!.*timeout)/, (route) => route.continue({ url: `${route.request().url()}&timeout=1` }));
+    await write(page, "SELECT (COUNT(*) AS ?n) { ?a ?p ?x . ?b ?p ?y FILTER(STRLEN(CONCAT(STR(?x), STR(?y))) = 3) }");
+    await page.click("#analyze");
+    await outcome(page, "stages so far");
+    const repeat = page.waitForRequest(/timeout=600/);
+    await page.getByText("Run it for up to 10 minutes").click();
+    await repeat;
+  },
+
+  async cancelSurvivesARedraw(page) {
+    const slow = send({ query: "SELECT (COUNT(*) AS ?slow) { ?a ?p ?x . ?b ?p ?y FILTER(STRLEN(CONCAT(STR(?x), STR(?y))) = 3) }" });
+    const ended = assert.rejects(slow, /cancelled/);
+    await page.click("#cluster-link");
+    const button = page.locator("#requests tr", { hasText: "?slow" }).getByRole("button");
+    await button.focus();
+    await page.waitForTimeout(2500);
+    assert.equal(await page.evaluate(() => document.activeElement.textContent), "Cancel");
+    await button.click({ delay: 2500 });
+    await ended;
+  },
+
+  async theSchemaIsShownAndAFailedSearchSaysWhy(page) {
+    await send({ update: "INSERT DATA { <urn:w:il> a <urn:w:Cytokine>; rdfs:label 'IL-6', 'acetylsalicylic' }" });
+    await page.click("#data-link");
+    await see(page, ".schema", "Cytokine");
+    for (const [words, expected] of [["IL6", "IL-6"], ["salicylic", "inside another word"]]) {
+      await page.fill("#words", words);
+      await page.press("#words", "Enter");
+      await see(page, "#browse", expected);
+    }
+    await page.getByText("anywhere in a label").click();
+    await page.click(`${TAB} .yasqe_queryButton`);
+    await outcome(page, "acetylsalicylic");
+    await send({ update: "DELETE WHERE { <urn:w:il> ?p ?o }" });
+  },
+
+  async aSilentNodeAndAClippedTokenAreToldApartOnAPhone(page) {
+    await page.setViewportSize({ width: 380, height: 700 });
+    for (const id of ["#token", "#analyze"]) assert(await page.locator(id).evaluate((it) => it.getBoundingClientRect().right <= 380), id);
+    await page.route("**/sparql?*", (route) => route.abort());
+    await run(page, "ASK {}");
+    await outcome(page, "does not answer");
+    await page.fill("#token", "hexad_abc…");
+    await page.press("#token", "Enter");
+    await run(page, "ASK {}");
+    await outcome(page, "a character that no token has");
+  },
+
   async anUpdateInDoubtOutlastsAReload(page) {
     await loseAnswer(page);
     await run(page, insertTube("reloaded"));
@@ -171,7 +220,7 @@ const checks = {
     await outcome(page, "was not sent");
     await loseAnswer(page);
     await run(page, insertTube("late"));
-    await outcome(page, "Failed to fetch");
+    await outcome(page, "does not answer");
     await page.clock.setSystemTime(Date.now() + 22 * 60_000);
     await run(page, insertTube("late"));
     await outcome(page, "was not sent");

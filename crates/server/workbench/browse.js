@@ -131,7 +131,12 @@ const hits = async (text, signal) => {
   const rows = await select(`SELECT * { (?s ?score ?label) <http://jena.apache.org/text#query>
     (${[...LABELS, ...SYNONYMS, ...own].map(quoted).join(" ")} ${JSON.stringify(words)} ${HITS_MAX}) }`, signal);
   const best = rows.filter(({ s }, index) => rows.findIndex((row) => row.s.value === s.value) === index);
-  if (!best.length) return remark("No label has all of these words.");
+  if (!best.length) return [
+    remark("No label has all of these words. Only the last may be unfinished, and none is found inside another word."),
+    previewLink("Look for them anywhere in a label, which reads every label", inAnyGraph("?resource ?label",
+      `VALUES ?p { ${LABELS.map(quoted).join(" ")} }\n    ?resource ?p ?label${text.toLowerCase().split(/\s+/).filter(Boolean)
+        .map((word) => `\n    FILTER CONTAINS(LCASE(?label), ${JSON.stringify(word)})`).join("")}`)),
+  ];
   return [
     table("hits", ["Resource", "Matching label"], best.map(({ s, label }) => [cell(s), label.value])),
     rows.length === HITS_MAX ? remark("These are the best matches. Add a word to find others.") : null,

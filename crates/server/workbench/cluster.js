@@ -34,7 +34,8 @@ export async function drawCluster() {
     outageSeenAt = reasons.length ? (outageSeenAt ?? answeredAt) : undefined;
     const lines = reasons.map((reason) => `The cluster cannot serve, as seen from this node since ${outageSeenAt.toLocaleTimeString()}. ${reason}`);
     warn(lines.length || !detail ? lines : [`Not ready: ${detail}`]);
-    draw(cluster);
+    // A button that is replaced between a press and its release gets no click.
+    if (!byId("cluster").querySelector("button:active")) keepingFocus(() => draw(cluster));
     byId("cluster").classList.remove("stale");
   } catch (error) {
     if (forgotten.aborted) return;
@@ -47,6 +48,12 @@ export async function drawCluster() {
     warn([`${error.status ? error.message : "The node that serves this page has stopped answering. Try another's address. The page there cannot tell whether an update that you ran here was applied, so query before you repeat one."}${age}`]);
     byId("cluster").classList.add("stale");
   }
+}
+
+function keepingFocus(redraw) {
+  const focused = document.activeElement?.id;
+  redraw();
+  if (focused && document.activeElement?.id !== focused) byId(focused)?.focus({ preventScroll: true });
 }
 
 function whyItCannotServe(nodes, outage) {
@@ -71,7 +78,7 @@ function drawTiles(nodes, commit) {
   const tile = (node) => {
     const className = `tile ${hasProblem(node) ? "catching-up" : stateOf(node)}`;
     const onclick = () => ((chosenNode = node.id), drawCluster());
-    return element("button", { className, title: `Node ${node.id}: ${stateText(node)}`, onclick }, node.id);
+    return element("button", { id: `tile-${node.id}`, className, title: `Node ${node.id}: ${stateText(node)}`, onclick }, node.id);
   };
   const troubled = nodes.filter((node) => stateOf(node) !== "ready" || hasProblem(node));
   const carded = new Set([...nodes.filter((node) => node.id === chosenNode), ...troubled.slice(0, TROUBLED_CARDS_MAX)]);
@@ -122,7 +129,7 @@ function drawRequests(nodes) {
     const cancel = () => ask(`admin/nodes/${node}/requests/${id}`, { method: "DELETE" }).then(drawCluster, drawCluster);
     // By the second click of a double click, another request has moved under the pointer.
     const onclick = (event) => event.detail > 1 || cancel();
-    return [`${seconds.toFixed(1)} s`, node, client, element("code", { title: id }, text), element("button", { onclick }, "Cancel")];
+    return [`${seconds.toFixed(1)} s`, node, client, element("code", { title: id }, text), element("button", { id: `cancel-${id}`, onclick }, "Cancel")];
   };
   const oldest = requests.sort((a, b) => b.seconds - a.seconds).slice(0, REQUESTS_SHOWN_MAX);
   return table("", ["Time", "Node", "Client", "Text", ""], oldest.map(row));

@@ -45,6 +45,7 @@ async function meetStore() {
   labels.clear();
   forgetCluster();
   forgetQueries();
+  byId("browse").replaceChildren();
   learnVocabulary();
   offerExamples();
   guessAnew();

@@ -33,13 +33,17 @@ export function bytes(number) {
 
 export const currentToken = () => byId("token").value.trim();
 
+const SILENT = "The node that serves this page does not answer. It may have stopped, so try again, or at another node's address.";
+
 /** A refusal is thrown as an Error with the fields of its problem: `status`, `title`, `line` and `column`. */
 export async function ask(path, { headers, ...options } = {}) {
   const token = currentToken();
+  if (/[^ -~]/.test(token)) throw Object.assign(new Error("The token has a character that no token has, such as “…”. Paste all of it again."), { status: 401 });
   headers = { ...headers, ...(token && { Authorization: `Bearer ${token}` }) };
   // Without "omit", a 401 would make the browser ask for a password itself.
   // A redirect could turn a POST into a GET, whose answer is to another question.
-  const response = await fetch(path, { ...options, headers, credentials: "omit", redirect: "error", referrerPolicy: "same-origin" });
+  const response = await fetch(path, { ...options, headers, credentials: "omit", redirect: "error", referrerPolicy: "same-origin" })
+    .catch((error) => Promise.reject(error instanceof TypeError ? new Error(SILENT) : error));
   if (response.ok) return response;
   const problem = await response.json().catch(() => ({ detail: response.statusText }));
   throw Object.assign(new Error(problem.detail), problem, { isRefused: response.headers.has("Hexad-Refused") });

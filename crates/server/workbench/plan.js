@@ -12,16 +12,19 @@ export class PlanView {
     this.yasr = yasr;
   }
   canHandleResults() {
-    return Boolean(this.yasr.results?.getData()?.plan);
+    const answer = this.yasr.results?.getData();
+    return Boolean(answer?.plan ?? answer?.unfinished);
   }
   draw() {
     const [answer, declared] = [this.yasr.results.getData(), this.yasr.getPrefixes()];
     const short = (text) => text.replace(/<([^<>\s]+)>/g, (_, iri) => shorten(iri, declared).short);
     // A word joiner keeps a line from breaking after a variable's question mark.
     const step = (text) => element("div", {}, element("code", {}, short(text).replaceAll("?", "?\u2060")));
-    this.yasr.resultsEl.append((answer.totals ? drawAnalysis : drawPlan)(answer, step));
+    this.yasr.resultsEl.append((answer.totals || answer.unfinished ? drawAnalysis : drawPlan)(answer, step));
     const ignored = answer.inference?.not_honoured ?? [];
     if (ignored.length) this.yasr.resultsEl.append(table("", ["Axiom that infers nothing", "Why"], ignored.map((it) => [step(it.axiom), it.why])));
+    const unread = answer.inference?.unread_graphs ?? [];
+    if (unread.length) this.yasr.resultsEl.append(table("", ["Graph whose axioms are not used"], unread.map((it) => [it])));
   }
 }
 
@@ -35,7 +38,7 @@ function drawPlan({ plan, joins = [] }, step) {
 }
 
 function drawAnalysis(analysis, step) {
-  const { totals, stages = [], time_ms } = analysis;
+  const { totals, stages = [], time_ms, unfinished } = analysis;
   const figure = (value, label) => element("div", {}, element("b", {}, value), span("faint", label));
   const measure = (stage, field, write) =>
     [write(stage[field]), bar(stage[field], Math.max(...stages.map((other) => other[field])))];
@@ -47,7 +50,7 @@ function drawAnalysis(analysis, step) {
     measure(stage, "time_ms", milliseconds),
   ];
   return element("div", {},
-    element("div", { className: "totals" },
+    unfinished ? element("p", { className: "problem" }, `${unfinished}. These are its stages so far.`) : element("div", { className: "totals" },
       figure(milliseconds(time_ms), "in the engine"),
       figure(count(totals.nodes_touched), "nodes"),
       figure(count(totals.messages), "messages"),

@@ -15,6 +15,7 @@ import { filterByNames, measureWhenShown, sortByValue } from "./table.js";
 import { declared, examples, storedPrefixes } from "./vocabulary.js";
 
 const { Yasqe, Yasr } = Yasgui;
+const LONG_SECONDS = 600;
 const OVERTAKEN =
   "This run changed nothing: it repeated one that had been applied already.\n" +
   "You have run other updates since, which may have undone it. Run it again to apply it anew.";
@@ -174,7 +175,7 @@ function showCommit() {
 }
 
 /** A tab shows only what became of its latest request. Aborting one closes its connection, which cancels it on every node. */
-async function run(parameters) {
+async function run(parameters, timeout) {
   const tab = yasgui.getTab();
   if (!tab) return;
   const [yasqe, yasr, state] = [tab.getYasqe(), tab.getYasr(), stateOf(tab)];
@@ -182,7 +183,7 @@ async function run(parameters) {
   if (state.request?.kind === "update" && state.request.isRunning) return;
   yasqe.abortQuery();
   const controller = new AbortController();
-  const request = { kind: yasqe.getQueryMode(), text: sentText(yasqe), parameters, signal: controller.signal, isRunning: true };
+  const request = { kind: yasqe.getQueryMode(), text: sentText(yasqe), parameters, timeout, signal: controller.signal, isRunning: true };
   state.request = Object.assign(request, { settings: settingsOf(tab), wantsLoss: takeAllowLoss() });
   forgetAnswer(yasr);
   yasqe.emit("query", controller, controller); // Turns the button into one that stops the request.
@@ -201,6 +202,11 @@ async function run(parameters) {
   // Yasr takes "{{name}}" in a literal for a template. It draws later, so we can put the true values back.
   if (outcome.data?.results) yasr.results.json = outcome.data;
   if (outcome.long) yasr.rootEl.prepend(...warnings(outcome.long));
+  if (outcome.warning) yasr.rootEl.prepend(element("p", { className: "warning" }, `Note that ${outcome.warning}.`));
+  if (outcome.isLate && request.kind === "query" && !timeout) {
+    const again = element("button", { onclick: () => run(parameters, LONG_SECONDS) }, `Run it for up to ${LONG_SECONDS / 60} minutes`);
+    yasr.rootEl.prepend(element("p", { className: "warning" }, "The query ran out of time. ", again));
+  }
 }
 
 function warnings({ rows, keptRows }) {
@@ -237,14 +243,14 @@ async function downloadAnswer(format) {
 const notice = (data) => ({ contentType: "text/plain", data });
 
 async function sendQuery(request) {
-  const { text, parameters, signal } = request;
+  const { text, parameters, timeout, signal } = request;
   const stopped = new Promise((resolve) => signal.addEventListener("abort", () => resolve("")));
   const settled = (request.settled = await Promise.race([settledParameters(request.settings), stopped]));
   const accept = parameters ? "application/json" : "application/sparql-results+json, application/n-triples";
   try {
-    const response = await sparql(text, { accept, parameters: [parameters, settled].filter(Boolean).join("&"), signal });
+    const response = await sparql(text, { accept, parameters: [parameters, settled, timeout && `timeout=${timeout}`].filter(Boolean).join("&"), signal });
     const answer = parameters ? { contentType: accept, data: await response.json() } : await readAnswer(response);
-    return { commit: response.headers.get("Hexad-Commit"), ...answer };
+    return { commit: response.headers.get("Hexad-Commit"), warning: response.headers.get("Hexad-Warning"), ...answer };
   } catch (problem) {
     if (signal.aborted) return notice("Stopped.");
     throw problem;
@@ -283,10 +289,12 @@ async function sendUpdate({ text, parameters, signal, settings, wantsLoss }, upd
   }
 }
 
-function failure(yasqe, { status, title, message, line, column }) {
+function failure(yasqe, { status, title, message, line, column, stages }) {
+  const isLate = status === 504;
+  if (stages?.length) return { isLate, contentType: "application/json", data: { unfinished: message, stages } };
   if (line) {
     yasqe.getDoc().setCursor({ line: line - 1, ch: column - 1 });
     yasqe.focus();
   }
-  return { error: { status, statusText: title, text: message } };
+  return { isLate, error: { status, statusText: title, text: message } };
 }
