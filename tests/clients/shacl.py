@@ -94,8 +94,8 @@ def w3c(endpoint: str, folder: Path) -> list[bool]:
 class Case:
     """Only numbers are compared by size, since validators differ on other pairs."""
 
-    NODES = [f":n{number}" for number in range(6)]
-    LITERALS = ["1", "2", "7", "2.5", '"a"', '"ab"', '"abc"@en', '"b"@en', '"c"@de', '"x"^^xsd:integer']
+    NODES = tuple(f":n{number}" for number in range(6))
+    LITERALS = ("1", "2", "7", "2.5", '"a"', '"ab"', '"abc"@en', '"b"@en', '"c"@de', '"x"^^xsd:integer')
 
     def __init__(self, seed: int) -> None:
         self.random = random.Random(seed)
