@@ -64,7 +64,7 @@ const checks = {
   async theSchemaIsShownAndAFailedSearchSaysWhy(page) {
     await send({ update: "INSERT DATA { <urn:w:il> a <urn:w:Cytokine>; rdfs:label 'IL-6', 'acetylsalicylic' }" });
     await page.click("#data-link");
-    await see(page, ".schema", "Cytokine");
+    await see(page, ".schema", /Entity.*accession.*string/s);
     for (const [words, expected] of [["IL6", "IL-6"], ["salicylic", "inside another word"]]) {
       await page.fill("#words", words);
       await page.press("#words", "Enter");

@@ -162,3 +162,14 @@ fn a_model_only_reads_within_its_token_and_is_audited() {
     let audit = String::from_utf8(audit.stdout).unwrap();
     assert!(audit.matches("/mcp").count() == 4 && !audit.contains("\"commit\":null"), "{audit}");
 }
+
+#[test]
+fn a_small_node_cuts_a_schema_with_very_many_links_and_says_so() {
+    let cluster = Cluster::builder().nodes(1).memory("128MiB").start();
+    let classes = String::from_iter((0..200).map(|n| format!(", :C{n}")));
+    let properties = String::from_iter((0..40).map(|n| format!("; :p{n} 1")));
+    cluster
+        .update(1, &format!("PREFIX : <urn:> INSERT DATA {{ :a a :C {classes}; :link :a {properties} }}"))
+        .ok();
+    assert!(void(&cluster, "").ok().header("hexad-warning").unwrap().contains("cut"));
+}

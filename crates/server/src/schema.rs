@@ -20,6 +20,8 @@ pub const SAMPLED_TRIPLES: usize = 1_000;
 const SAMPLED_TERMS_MAX: usize = 200;
 /// The commonest links between classes that one sample gives. Where things have many classes each, there are thousands.
 const LINKS_MAX: usize = 100;
+/// The same for a small store, unless its client asks for everything.
+const ALL_LINKS_MAX: usize = 10_000;
 const QUERIES_AT_ONCE: usize = 6;
 const GRAPHS_MAX: usize = 10_000;
 /// With more graphs than this, each has only its size.
@@ -111,11 +113,13 @@ impl Schema {
             schema.sample(reading, data).await?;
             return Ok(schema);
         }
+        let limit = if is_exact { String::new() } else { format!("LIMIT {ALL_LINKS_MAX}") };
         let (all, links, values) = try_join!(
             count("?c ?p", "?s a ?c; ?p ?o", ""),
-            count("?c ?p ?class", "?s a ?c; ?p ?o . ?o a ?class", ""),
+            count("?c ?p ?class", "?s a ?c; ?p ?o . ?o a ?class", &limit),
             count("?c ?p ?datatype", &format!("?s a ?c; ?p ?o FILTER(isLiteral(?o)) {DATATYPE}"), ""),
         )?;
+        schema.is_cut |= !is_exact && links.rows.len() == ALL_LINKS_MAX;
         schema.add_uses(all, |usage, _, n| usage.triples = n);
         schema.add_uses(links, |usage, cells, n| usage.classes.extend(cells[0].take().map(|it| (it, n))));
         schema.add_uses(values, |usage, cells, n| usage.datatypes.extend(cells[0].take().map(|it| (it, n))));

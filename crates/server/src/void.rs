@@ -21,9 +21,6 @@ use crate::running::{Job, Kind};
 use crate::schema::{Graph, Schema, Use};
 use crate::{Problem, Server, conditions, description, negotiation, unsupported};
 
-/// The document takes up to so many times the memory of the schema, in its longest syntax.
-const SCHEMA_COPIES: usize = 4;
-
 pub async fn handle(server: &Arc<Server>, head: &Parts) -> Result<Response, Problem> {
     conditions::refuse_if_match(&head.headers)?;
     let (client, mut parameters) = (Client::of(head), Parameters::of_url(head)?);
@@ -55,7 +52,8 @@ pub async fn handle(server: &Arc<Server>, head: &Parts) -> Result<Response, Prob
         data.refuse_absent(&reading).await?;
         let (schema, mut memory) =
             (Schema::read(&reading, &data, is_exact).await?, env.memory.empty(Pool::Query));
-        hold(&mut memory, SCHEMA_COPIES * schema.size_bytes(), 10 * reading.bytes_max())?;
+        // The document takes about as much as the rows that it is made from.
+        hold(&mut memory, schema.size_bytes(), usize::MAX)?;
         let warning =
             Some(schema.remarks().join(", and ")).filter(|it| !it.is_empty()).map(|it| [(WARNING, it)]);
         let write = move || {
