@@ -172,6 +172,7 @@ fn a_token_validates_only_what_it_may_read() {
         ["graph=urn:secret", "graph=urn:absent"].map(|it| validate(&cluster, it, CONSENT).status),
         [404; 2]
     );
+    assert_eq!(validate(&cluster, "default", CONSENT).status, 403);
     cluster.token = None;
     assert_eq!(validate(&cluster, "graph=urn:open", CONSENT).status, 401);
 }

@@ -82,8 +82,13 @@ impl Data {
         format!("SELECT {columns} {from}{{ {pattern} }}")
     }
 
-    /// A mistyped name must not pass for an empty graph.
+    /// Neither a mistyped name nor a hidden graph may pass for an empty one.
     pub async fn refuse_absent(&self, reading: &Reading) -> Result<(), Problem> {
+        if matches!(self, Self::Default) && !reading.scope.graphs.allows_default() {
+            return Err(
+                Error::Forbidden("this token may not read the default graph; name another".into()).into()
+            );
+        }
         for graph in self.named() {
             let query = format!("SELECT ?any {{ GRAPH {graph} {{ }} }}");
             if reading.select_all(query, false).await?.rows.is_empty() {

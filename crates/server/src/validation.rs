@@ -70,7 +70,15 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
         let reading = Reading::open(&server, &job, graphs, at).await?;
         let (env, parsed) = (
             server.node.env(),
-            documents::parse(&server, documents, base, GraphName::DefaultGraph, false, room).await?,
+            documents::parse(
+                &server,
+                documents,
+                base,
+                documents::Target::Graph(GraphName::DefaultGraph),
+                false,
+                room,
+            )
+            .await?,
         );
         let mut memory = env.memory.empty(Pool::Query);
         hold(&mut memory, SHAPES_COPIES * parsed.size_bytes, 8 * reading.bytes_max())?;

@@ -30,7 +30,8 @@ pub async fn handle(server: &Arc<Server>, head: &Parts) -> Result<Response, Prob
     } else {
         Data::Default
     };
-    let data = Data::take(&mut parameters)?.unwrap_or(unnamed);
+    let named = Data::take(&mut parameters)?;
+    let (is_named, data) = (named.is_some(), named.unwrap_or(unnamed));
     let at = parameters.take("at")?.map(|name| name.parse()).transpose()?;
     let is_exact = parameters.take_flag("exact")?.unwrap_or(false);
     let format = match negotiation::by_parameter(&Shape::Triples, &parameters.take_formats())? {
@@ -49,7 +50,9 @@ pub async fn handle(server: &Arc<Server>, head: &Parts) -> Result<Response, Prob
     let work = async move {
         let (server, job, graphs, connection) = for_work;
         let (reading, env) = (Reading::open(&server, &job, graphs, at).await?, server.node.env());
-        data.refuse_absent(&reading).await?;
+        if is_named {
+            data.refuse_absent(&reading).await?;
+        }
         let (schema, mut memory) =
             (Schema::read(&reading, &data, is_exact).await?, env.memory.empty(Pool::Query));
         // The document takes about as much as the rows that it is made from.

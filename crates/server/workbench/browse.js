@@ -91,7 +91,8 @@ async function schema(signal) {
   }
   const of = (/** @type {string} */ subject, /** @type {string} */ name) => objects.get(`${subject} ${name}`) ?? [];
   const links = (/** @type {string[]} */ parts, /** @type {string} */ name) => parts.slice(0, VALUES_MAX)
-    .flatMap((part) => of(part, name)).map((term) => element("div", {}, term.startsWith("<") ? link(term.slice(1, -1)) : "a blank node"));
+    .flatMap((part) => of(part, name)).map((term) => element("div", {}, term.startsWith("<") ? link(term.slice(1, -1)) : "a blank node"))
+    .concat(parts.length > VALUES_MAX ? remark(`And ${count(parts.length - VALUES_MAX)} more.`) : []);
   const rows = of("dataset", "classPartition").flatMap((owner) => of(owner, "propertyPartition").map((part, index) => ({ owner, part, index })));
   const row = (/** @type {{ owner: string, part: string, index: number }} */ { owner, part, index }) => [
     index ? "" : links([owner], "class"),
