@@ -59,11 +59,39 @@ A join [notes](../crates/exec/src/worker/origins.rs) beside which subject it has
 - A top-k brings the text of up to ten rows for each that it answers.
 - The planner cannot know whether a remote replica has its files. It goes by its own node's, and a wrong guess costs calls.
 
-MEASURED
+## Measured
+
+**399 local nodes,** 20 million triples, bands for IRIs, on 32 quiet cores. One build without LTO ran with them off and on, three times in turn, with the new mix seed 7411, for 7 s each. No query failed, and all 1,175 checked answers of each run were right.
+
+| | off | on |
+| --- | --- | --- |
+| varied mix at 250/s: messages | 95, 94, 94 | **64, 61, 64** |
+| p50, ms | 4.6, 4.6, 5.2 | 4.0, 4.3, 4.4 |
+| p99, ms | 27, 25, 29 | 22, 26, 24 |
+| CPU, ms | 14.7, 8.1, 8.5 | 10.5, 3.9, 3.3 |
+| main mix at 50/s: messages | 221, 217, 217 | 203, 198, 199 |
+| p50, ms | 5.8, 6.2, 6.9 | 4.7, 5.3, 5.5 |
+| CPU, ms | 40, 41, 36 | 34, 32, 26 |
+| CPU of the whole run, s. The first has the load. | 514, 303, 339 | **676**, 307, 314 |
+| disk, MB | 1,373 | **2,451** |
+
+**Do not trust the CPU for a query.** It subtracts an idle figure from only 2 s, and the whole runs' CPU shows no such gain. Loopback hides the round trip.
+
+**On real machines, with 2 billion triples, the first version cost more than it gave.** It was on from 12 shards, and was written at full speed.
+
+- On 39 machines and 13 shards a look-up went from 16.4 to 14.3 ms, between builds that differed in more than this.
+- A replica took over three minutes and about 2.5 GB. With bands some shards have three times the mean's subjects, and those took over 4 GB.
+- Every extra replica wrote its own, just when its shard was busiest. That was 15 to 20% of the busiest machines.
+- On 1,000 nodes they were a quarter done after five minutes, and their calls ran beside the main job. Each node also dials every shard of its copy, which probably explains 447,000 connections for two minutes after a load.
+
+**The wrong guess** was that a low priority is enough. It yields a core, but not the network, nor the host that other nodes share.
+So now a node that has had a query in the last 30 s rests for 19 times a step's work and 0.2 s for each shard, and makes one call at a time. One that serves such calls rests too. An extra replica waits ten minutes, and the default is 32 shards.
+None of that has been measured on real machines. **By arithmetic a full-sized replica needs about ten minutes at rest, and hours beside queries.** The gain there, up to 12 ms of 61, has not been measured either.
 
 ## What remains
 
 - The subjects that a backward hop finds are on no star of that shard, and neither are the values of a predicate that has over 64.
 - A scan that binds a label long before it is needed still sends its rows to the dictionaries.
-- Each replica fetches its own text. One could copy another's files, for a third of the work.
+- Each replica fetches its own text. One could copy another's files, for a third of the work, and an extra replica would then have them at once. Until it does, tasks there fetch text that the planner took to be at hand.
+- A first pass of literals alone would serve stars after a quarter of the work.
 - Between two rebuilds, new triples have no copy. One such term in an answer brings its round trip back, though for one call.
