@@ -305,7 +305,9 @@ fn turtle_has_the_prefixes_that_it_needs_and_each_subject_once() {
     let lines = |graph| BTreeSet::from_iter(get(graph, "nt").send().ok().text().lines().map(str::to_owned));
     for stream in ["false", "true"] {
         let turtle = get("urn:g", "turtle").parameter("stream", stream).send().ok().text();
-        assert!(stream == "true" || turtle.matches("\n<urn:s").count() == 1000);
+        // A stream's window is one batch, whose edges may cut a subject.
+        let statements = turtle.matches("\n<urn:s").count();
+        assert!(statements == 1000 || stream == "true" && statements < 1100, "{statements}");
         assert_eq!(turtle.matches("@prefix").count(), 3, "{turtle:.400}");
         put("urn:copy", turtle.as_bytes());
         assert!(lines("urn:copy") == lines("urn:g"));

@@ -34,6 +34,7 @@ use crate::idempotency::{ClientKey, RequestKey, Written, contend_once};
 use crate::long_documents::{self, LongDocument};
 use crate::minted;
 use crate::parameters::{self, Parameters};
+use crate::results::Shape;
 use crate::room::Room;
 use crate::running::{Job, Kind};
 use crate::spool::Contents;
@@ -292,14 +293,16 @@ impl Operation<'_> {
     }
 
     async fn get(self, mut parameters: Parameters) -> Result<Response, Problem> {
-        let query = hexad_sparql::parse_query(&format!("CONSTRUCT {{ ?s ?p ?o }} {}", self.pattern()), None)?;
+        // A CONSTRUCT would look for repeats, which one graph cannot have, and so scatter each subject's triples.
+        let query = hexad_sparql::parse_query(&format!("SELECT ?s ?p ?o {}", self.pattern()), None)?;
+        let query = crate::plans::Parsed { statement: query.into(), shape: Arc::new(Shape::Triples) };
         // What PUT and DELETE replace is the real default graph, so that is what GET shows.
         if parameters.take_flag("union-default-graph")? == Some(true) {
             return Err(Problem::bad_request("/store shows one graph; union-default-graph is for /sparql"));
         }
         parameters.add("union-default-graph", "false".into());
         let mut question =
-            Question::new(self.server, self.job.clone(), query.into(), None, self.head, &mut parameters)?;
+            Question::new(self.server, self.job.clone(), query, None, self.head, &mut parameters)?;
         if !question.ask_for_digest() {
             conditions::refuse_conditional(&self.head.headers, "a streamed or explained answer")?;
             let at = question.snapshot(self.server).await?;
