@@ -28,10 +28,14 @@ impl Frame {
     pub async fn add(&mut self, batch: &AnswerRows) -> Result<()> {
         self.survey.add(batch);
         for &cell in &batch.cells {
-            if cell != AnswerRows::UNBOUND {
-                self.cells.put(batch.terms.get(cell as usize).encoded().as_bytes()).await.map_err(advise)?;
+            let term =
+                if cell == AnswerRows::UNBOUND { "" } else { batch.terms.get(cell as usize).encoded() };
+            if term.len() < self.cells.room_bytes() {
+                self.cells.chunk().extend_from_slice(term.as_bytes());
+            } else {
+                self.cells.put(term.as_bytes()).await.map_err(advise)?;
             }
-            self.cells.put(&[CELL_END]).await.map_err(advise)?;
+            self.cells.chunk().push(CELL_END);
         }
         Ok(())
     }

@@ -157,10 +157,14 @@ impl Output {
         Self { chunk: Vec::with_capacity(4096), destination, buffers: memory.empty(Pool::Client) }
     }
 
+    /// How much the chunk takes before it is full.
+    pub fn room_bytes(&self) -> usize {
+        CHUNK_BYTES.saturating_sub(self.chunk.len())
+    }
+
     /// Takes bytes of any length.
-    #[inline]
     pub async fn put(&mut self, mut bytes: &[u8]) -> Result<()> {
-        while let Some((first, rest)) = bytes.split_at_checked(CHUNK_BYTES - self.chunk.len()) {
+        while let Some((first, rest)) = bytes.split_at_checked(self.room_bytes()) {
             self.chunk.extend_from_slice(first);
             self.pass_on_if_full().await?;
             bytes = rest;

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
+use arrow_array::builder::StringBuilder;
 use arrow_array::types::{
     Date32Type, Decimal128Type, Float32Type, Float64Type, Int64Type, Time64MicrosecondType,
     Time64NanosecondType, TimestampMicrosecondType, TimestampNanosecondType,
@@ -112,10 +113,13 @@ impl Column {
     }
 
     /// The array of some of the terms that have been added.
-    pub fn values<'t>(&self, terms: impl Iterator<Item = Option<TermParts<'t>>>) -> ArrayRef {
+    pub fn values<'t>(&self, terms: impl Iterator<Item = Option<TermParts<'t>>> + Clone) -> ArrayRef {
         let (data_type, divisor) = (self.data_type(), if self.has_nanoseconds { 1 } else { 1000 });
         if data_type == DataType::Utf8 {
-            return Arc::new(StringArray::from_iter(terms.map(|term| term.map(text_of))));
+            let text_bytes = terms.clone().flatten().map(|term| term.text_bytes() + 1).sum();
+            let mut texts = StringBuilder::with_capacity(terms.size_hint().0, text_bytes);
+            terms.for_each(|term| texts.append_option(term.map(text_of)));
+            return Arc::new(texts.finish());
         }
         let values = terms.map(|term| Value::of(term?));
         let whole = |value| match value {
