@@ -13,6 +13,7 @@ from urllib.request import urlopen
 import pandas as pd
 import polars as pl
 import pyarrow as pa
+import pyarrow.parquet as pq
 
 hexad, endpoint = sys.argv[1:]
 
@@ -66,6 +67,12 @@ with tempfile.TemporaryDirectory() as folder:
         pa.table(COLUMNS).to_pandas(types_mapper=pd.ArrowDtype).to_parquet(table, compression=codec)
         subprocess.run(load, input=table.read_bytes(), check=True)
         assert read_in_every_way(QUERY) == [COLUMNS] * 4, codec
+
+    # As Spark writes them, and beyond the years that nanoseconds can count.
+    moments = {**COLUMNS, "drawn": [datetime.fromisoformat(day) for day in ["1500-01-01", "2024-01-01", "9999-12-31"]]}
+    pq.write_table(pa.table(moments), table, use_deprecated_int96_timestamps=True)
+    subprocess.run([*load, "--allow-shrink", table], check=True)
+    assert read_in_every_way(QUERY) == [moments] * 4
 
 mixed = {"v": ["1", "1", "lung", None], "v.type": ["xsd:integer", "xsd:string", "@en", None]}
 assert read_in_every_way("SELECT ?v { VALUES (?n ?v) { (1 1) (2 '1') (3 'lung'@en) (4 UNDEF) } } ORDER BY ?n") == [mixed] * 4

@@ -1,18 +1,20 @@
 //! Parquet. Only the columns that the mapping reads are decoded.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::ops::Range;
 use std::sync::Arc;
 
 use arrow_array::cast::AsArray;
 use arrow_array::{Array, RecordBatch};
-use arrow_schema::{DataType, Field, Schema};
+use arrow_schema::{DataType, Field, Schema, TimeUnit};
 use hexad_formats::Sink;
 use hexad_model::{Error, Result};
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
 };
+use parquet::basic::Type;
 
 use super::{Header, Mapper, PART_BYTES, Part, Rows, cells};
 use crate::Mapping;
@@ -69,7 +71,12 @@ impl Reader {
             all_rows = u64::saturating_add(all_rows, rows as u64);
         }
 
-        let schema = Schema::new(Vec::from_iter(fields.iter().map(|field| with_views(field))));
+        let of_96_bits =
+            (0..leaves.num_columns()).filter(|&leaf| leaves.column(leaf).physical_type() == Type::INT96);
+        let of_96_bits = BTreeSet::from_iter(of_96_bits.map(|leaf| leaves.get_column_root_idx(leaf)));
+        let decoded =
+            fields.iter().enumerate().map(|(column, field)| as_decoded(field, of_96_bits.contains(&column)));
+        let schema = Schema::new(Vec::from_iter(decoded));
         let metadata =
             ArrowReaderMetadata::try_new(plain.metadata().clone(), options.with_schema(schema.into()));
         let file_bytes = file.metadata().map_err(damaged)?.len();
@@ -102,12 +109,17 @@ impl Reader {
     }
 }
 
-/// Views point into the pages, so a long value that a dictionary repeats in every row is held once.
-fn with_views(field: &Field) -> Field {
+/// The type of array to decode a column into.
+fn as_decoded(field: &Field, has_96_bits: bool) -> Field {
     field.clone().with_data_type(match field.data_type() {
+        // Views point into the pages, so a long value that a dictionary repeats in every row is held once.
         DataType::Utf8 => DataType::Utf8View,
         DataType::Binary => DataType::BinaryView,
-        DataType::List(item) => DataType::List(with_views(item).into()),
+        // Spark writes these. As nanoseconds, the years before 1678 and after 2261 would wrap around.
+        DataType::Timestamp(_, zone) if has_96_bits => {
+            DataType::Timestamp(TimeUnit::Microsecond, zone.clone())
+        }
+        DataType::List(item) => DataType::List(as_decoded(item, has_96_bits).into()),
         other => other.clone(),
     })
 }
