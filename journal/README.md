@@ -91,6 +91,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [More copies, not more shards](more-copies.md), and [extra replicas of busy shards](extra-replicas.md)
 - [The transport](transport.md) and what its queues may hold, [datagrams and pings](datagrams.md), [the allocator](allocator.md), [starting a thousand nodes](launcher.md)
 - [Reading and writing RDF](reading-rdf.md): one reader, one definition of a valid term; [data as it is published](published-data.md); and [whole backups](backups.md)
+- [Tables in](tables-in.md), [data frames and readable Turtle out](data-frames.md), and [all of JSON-LD](json-ld-whole.md)
 - [The workbench, and who may do what](workbench-and-access.md)
 - [Browsing in the workbench](workbench-browsing.md)
 - [Access by graph](access-by-graph.md), and [JWTs](jwts.md)

@@ -635,3 +635,10 @@ It may now recover the load only if that file is on its disk. The other two zone
 
 Four tests in `sick_disks.rs` kept one replica from merging, and three of them demanded that loads then wait. That is what [held up the load at full size](wide-merges.md#at-full-size-one-replica-held-up-the-last-loads), and is no longer so.
 They now keep two replicas from merging, with the same numbers of loads, budgets and assertions. A new test in `missed_loads.rs` demands that one alone holds up none of 70 loads, takes fewer than 60 runs, and catches up.
+## Tests of the subset of JSON-LD
+
+[All of JSON-LD is now read](json-ld-whole.md), so four tests in `syntaxes` that demanded refusals of valid documents are gone. What is still invalid or ambiguous is in `what_is_invalid_or_ambiguous_is_refused`, and the rest must now give the right quads, there or in the W3C's suite.
+Three documents with a `@direction` moved from the refusals of RDF 1.2 to `what_the_specification_drops_is_named`.
+
+The generator of random documents has more of the new features. It no longer puts a `@base` in a remote context or a relative one in an inner context, or gives a term a context that means something else the second time, since both processors depart from the specification there. Those documents were refused before, and so never compared; `each_context_holds_as_far_as_the_specification_says` has the first and the last kind.
+The comparison no longer excuses a refusal for `@direction` or for a keyword in a node, and now excuses one for a blank node as a property. Nobody else has checked these changes.

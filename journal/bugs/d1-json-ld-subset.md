@@ -1,6 +1,6 @@
 # D1: JSON-LD in which a type has its own context was stored with missing or wrong triples
 
-Status: fixed
+Status: fixed. [All of JSON-LD](../json-ld-whole.md) has since taken the subset's place.
 
 Found by: the review of 3cbfda1 that drew up the list of bugs.
 

@@ -87,7 +87,8 @@ class Generator:
         context = {}
         for key, probability, values in [
             ("@vocab", 0.7 if is_outermost else 0.15, ["http://v/", "http://w/n#"] * 4 + ["p:", "sub/", "", None]),
-            ("@base", 0.12, ["http://b/x/y", "http://c/", "http://b/x/../z/", "sub/", "../"]),
+            # Neither processor resolves a relative base against another one as the specification does.
+            ("@base", 0.12, ["http://b/x/y", "http://c/", "http://b/x/../z/"] + ["sub/", "../"] * is_outermost),
             ("@language", 0.2, LANGUAGES + [None]), ("@version", 0.2, [1.1]), ("@protected", 0.04, [True]),
         ]:
             if self.chance(probability):
@@ -113,7 +114,8 @@ class Generator:
             context.pop("@base", None)  # Both processors follow it there, and the specification does not.
             self.remote[url] = {"@context": context}
             context = url
-        if self.chance(self.novelty / 4):
+        # Under a type, both let it reach the nodes further in, which the specification does not.
+        if self.chance(self.novelty / 4) and owner in (None, "a", "b", "c", "name"):
             return [None, context]
         if self.chance(0.15) and owner is None:
             more = None if self.is_odd() else self.context(depth + 1)
