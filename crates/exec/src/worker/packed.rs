@@ -60,7 +60,7 @@ impl Bundled for PackedTermsOf {
 
 pub(super) fn serve(worker: &Arc<Worker>) {
     worker.serve(|worker, PackedTermsOf(call)| {
-        worker.clone().run_call(call.target.priority, async move {
+        worker.clone().run_call(call.target.shard, call.target.priority, async move {
             let (terms, epoch) = dictionary::terms_of(worker, call).await?;
             Ok((terms.as_ref().map(PackedTerms::new), epoch))
         })
