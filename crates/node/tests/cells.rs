@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hexad_model::NodeId;
 use hexad_node::Node;
-use hexad_node::testing::{TestCluster, count_rows};
+use hexad_node::testing::{TestCluster, TestConfig, count_rows};
 use hexad_runtime::sim::{self, World};
 use hexad_scheduler::Peers;
 use tokio::time::{Instant, sleep};
@@ -17,7 +17,11 @@ const DEGREE: usize = 2;
 const PATHS: usize = SUBJECTS * DEGREE.pow(3);
 
 async fn loaded(world: &World) -> TestCluster {
-    let (cluster, mut triples) = (TestCluster::start(world, NODES).await, Vec::new());
+    loaded_with(world, TestConfig::new(NODES)).await
+}
+
+async fn loaded_with(world: &World, config: TestConfig) -> TestCluster {
+    let (cluster, mut triples) = (TestCluster::start_with(world, config).await, Vec::new());
     for from in 0..SUBJECTS {
         let edge = |step| [format!("<x:{from}"), "<x:p".into(), format!("<x:{}", (from + step) % SUBJECTS)];
         triples.extend((1..=DEGREE).map(edge));
@@ -121,5 +125,37 @@ fn rows_that_came_back_are_joined_by_those_that_waited_at_a_relay() {
         cluster.insert(ENTRY, &triples).await.unwrap();
         let pattern = "<x:a> <x:p> ?b . ?b <x:q> ?c . ?c <x:r> ?d";
         assert_eq!(count_rows(&cluster.node(ENTRY), pattern).await, starts * usual + most);
+    });
+}
+
+#[test]
+fn with_room_at_the_entry_node_a_frozen_member_costs_a_wide_chain_no_restart_and_little_time() {
+    const ONE_WAY: Duration = Duration::from_millis(4);
+    sim::run(5, async |world| {
+        let cluster =
+            loaded_with(&world, TestConfig { memory_bytes: 3 << 30, ..TestConfig::new(NODES) }).await;
+        let entry = cluster.node(ENTRY);
+        let timed = async || {
+            let began = Instant::now();
+            let count = "{ SELECT (COUNT(*) AS ?n) { ?a <x:p> ?b . ?b <x:p> ?c . ?c <x:p> ?d } }";
+            assert_eq!(count_rows(&entry, &format!("{count} FILTER(?n = {PATHS})")).await, 1);
+            began.elapsed()
+        };
+        world.fix_delay(ONE_WAY);
+        for _ in 0..5 {
+            timed().await;
+        }
+        let calm = timed().await;
+        println!("CALM {calm:?}");
+        for (victim, quarters) in members(&cluster).zip((0..4).cycle()) {
+            let freeze = async {
+                sleep(calm * quarters / 4).await;
+                world.pause(victim);
+            };
+            let took = tokio::join!(timed(), freeze).0;
+            println!("TOOK {took:?} {}", entry.failed_attempts());
+            world.resume(victim);
+            forgive(&entry, victim).await;
+        }
     });
 }

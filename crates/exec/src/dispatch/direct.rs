@@ -15,7 +15,7 @@ use super::relayed::HELD_BYTES_MAX;
 use super::stages::{Tally, Work};
 use super::{Anchor, Dispatcher, can_share_call};
 use crate::budget::Grant;
-use crate::physical::{self, ShardIndex};
+use crate::physical::{self, Route, ShardIndex};
 use crate::protocol::{Call, Output, Report};
 use crate::worker::{Context, hand_out};
 
@@ -33,8 +33,14 @@ pub(super) const TASKS_MAX: usize = 256;
 const COPIED_BYTES_MAX: usize = 1 << 20;
 
 /// How much the tasks may return between them, or `None` if the stage does not suit direct calls. If that is much, `room` holds
-/// it. `passing_bytes` are the rows that would come to the entry node only to be sent on.
-pub(super) fn make_room(context: &Context, work: &Work, passing_bytes: f64, room: &mut Grant) -> Option<f64> {
+/// it.
+pub(super) fn make_room(
+    context: &Context,
+    work: &Work,
+    output: &Output,
+    expected_bytes: f64,
+    room: &mut Grant,
+) -> Option<f64> {
     let Work { pipelines, tasks, inputs, .. } = work;
     if tasks.len() > TASKS_MAX
         || context.header.takes_turns
@@ -54,11 +60,15 @@ pub(super) fn make_room(context: &Context, work: &Work, passing_bytes: f64, room
     {
         return None;
     }
+    // The last rows come here by any way, so their size is no reason to take a longer one.
+    let passing_bytes = if output.is_for_entry() { 0.0 } else { expected_bytes };
     let (bytes, worker) = (passing_bytes.max(carried_bytes as f64), &context.worker);
     if context.header.cells.have_heads() && ROOM_TIMES * bytes > worker.tuned(RETURNED_BYTES_MAX) {
         let most = ROOM_BYTES_MAX.min(worker.env.memory.limit(Pool::Query) / ROOM_PARTS) as f64;
-        let returned_bytes = (ROOM_TIMES * passing_bytes).min(most).max(RETURNED_BYTES_MAX);
-        if 2.0 * bytes <= worker.tuned(most).min(most) && room.try_reserve_spillable(returned_bytes as usize)
+        let copies = if let Route::To(shards) = &output.route { shards.len() as f64 } else { 1.0 };
+        let returned_bytes = (ROOM_TIMES * passing_bytes).min(most / copies).max(RETURNED_BYTES_MAX);
+        if 2.0 * bytes.max(passing_bytes * copies) <= worker.tuned(most).min(most)
+            && room.try_reserve_spillable(returned_bytes as usize)
         {
             return Some(returned_bytes);
         }

@@ -24,8 +24,6 @@ use crate::worker::{Addressed, Context};
 
 /// A task that has this much for each shard sends it there itself.
 const UNRELAYED_BYTES_PER_SHARD: f64 = 8_192.0;
-/// More rows than this are cut as they come back, which spares their readers a copy.
-const CUT_AT_ONCE_BYTES_MIN: f64 = 16_384.0;
 /// About what a task takes before it starts: its source, and its place in a list or two.
 const TASK_LISTED_BYTES: usize = 512;
 
@@ -105,10 +103,8 @@ impl Dispatcher<'_> {
             // Heads pass the text on without a reservation.
             text_columns: if tasks <= direct::TASKS_MAX { stage.text_columns.to_vec() } else { Vec::new() },
         };
-        // The last rows come here by any way, so their size is no reason to take a longer one.
-        let passing_bytes = if output.is_for_entry() { 0.0 } else { stage.expected_bytes };
         let mut room = context.grant();
-        let returned_bytes_max = direct::make_room(context, &work, passing_bytes, &mut room);
+        let returned_bytes_max = direct::make_room(context, &work, &output, stage.expected_bytes, &mut room);
         let was_direct = returned_bytes_max.is_some();
         let anchor = match self.anchor {
             Some(anchor) if anchor.prepare(context, &mut work, was_direct).await? => Some(anchor),
@@ -120,19 +116,12 @@ impl Dispatcher<'_> {
         };
         self.ending.running.clear();
 
-        let mut returned = Addressed::new(context, &self.layout.hubs, stage.route, tally.returned);
+        let returned = Addressed::new(context, &self.layout.hubs, stage.route, tally.returned);
         if was_direct {
             // Heads have done this for the rows that they return.
             tally.hub_rows += returned.hub_rows;
-            if returned.copy_to.is_empty()
-                && returned.delivered_bytes() as f64 > context.worker.tuned(CUT_AT_ONCE_BYTES_MIN)
-            {
-                tally.kept.extend(
-                    std::mem::take(&mut returned).cut(|shard| shard).map(|(to, rows)| (to, rows.into())),
-                );
-            }
-            let receivers = returned.receivers().chain(tally.kept.keys().copied());
-            receivers.for_each(|shard| _ = tally.parts.entry(shard).or_default());
+            let receivers = (0..).zip(returned.bytes_by_shard()).filter(|(_, bytes)| *bytes > 0);
+            receivers.for_each(|(shard, _)| _ = tally.parts.entry(shard).or_default());
         }
         let kept_bytes: usize = tally.kept.values().map(|rows| rows.size_bytes()).sum();
         let carried_bytes = returned.delivered_bytes() + kept_bytes;

@@ -65,11 +65,6 @@ impl Addressed {
         bytes
     }
 
-    /// The shards that get any row, each at least once.
-    pub fn receivers(&self) -> impl Iterator<Item = ShardIndex> {
-        self.receivers.iter().chain(&self.copy_to).copied()
-    }
-
     /// About how much all shards get together.
     pub fn delivered_bytes(&self) -> usize {
         self.rows.size_bytes() + self.copy_to.len() * self.copied.size_bytes()

@@ -135,9 +135,11 @@ impl Context {
             if calls.len() == 1 || calls.iter().any(|(shard, _)| self.is_here(*shard)) {
                 direct.extend(calls);
             } else {
-                bundles.push(self.call_through(head, calls));
+                bundles.push((head, calls));
             }
         }
+        let wave = Wave::of(bundles.len());
+        let bundles = bundles.into_iter().map(|(head, calls)| self.call_through(head, calls, wave.as_ref()));
         let (bundled, mut replies) =
             futures::try_join!(try_join_all(bundles), try_join_all(self.calls(direct)))?;
         replies.extend(bundled.into_iter().flatten());
@@ -148,6 +150,7 @@ impl Context {
         &self,
         head: ShardIndex,
         mut calls: Vec<(ShardIndex, M)>,
+        wave: Option<&Arc<Wave>>,
     ) -> Result<Vec<(ShardIndex, M::Reply)>>
     where
         Bundle<M>: Message<Reply = Vec<M::Reply>>,
@@ -162,7 +165,8 @@ impl Context {
             .filter(|(node, _)| *node != head_node)
             .for_each(|(node, call)| self.measure(*node, call));
         let bundle = Bundle { attempt: header.id, calls };
-        let replies = self.call(head, bundle).await?;
+        let (_, replies) = self.ask(head, bundle, wave).await?;
+        wave.inspect(|wave| wave.note_answer());
         if replies.len() != shards.len() {
             return Err(Error::Internal("a head answered for the wrong number of shards".into()));
         }

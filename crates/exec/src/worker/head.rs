@@ -148,10 +148,7 @@ pub(crate) fn hand_out(
         let rows = Arc::new(rows);
         let inputs = tasks.iter_mut().filter(|task| task.shard == shard).flat_map(|task| &mut task.inputs);
         for input in inputs.filter(|input| input.relation == relation) {
-            match &mut input.rows {
-                Some(carried) => Arc::make_mut(carried).append(Batch::clone(&rows)),
-                None => input.rows = Some(rows.clone()),
-            }
+            assert!(input.rows.replace(rows.clone()).is_none(), "the rows that it carried would be lost");
         }
     }
     bytes
