@@ -55,8 +55,8 @@ So the token's overlap alone saves one trip. That leaves about 3, 5 and 11, wher
 
 ## What did not help
 
-**[Direct stages of up to 2 MiB](variants/fewer-round-trips/larger-direct-stages.patch)** where there are heads, in place of 64 KiB. They gained on one machine, and not at the full size.
-They also break the scenario `hops`, which lets 5% of a chain's bytes reach the entry node. So they were taken out again.
+**Direct stages of up to 2 MiB** where there are heads, in place of 64 KiB. They gained on one machine, and not at the full size.
+They also break the scenario `hops`, which lets 5% of a chain's bytes reach the entry node. So they were taken out again, until [waves](waves.md) made them pay.
 
 | ms, before and after; one run each | gene to trials | evidence count | |
 | --- | --- | --- | --- |
