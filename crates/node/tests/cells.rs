@@ -146,14 +146,14 @@ fn with_room_at_the_entry_node_a_frozen_member_costs_a_wide_chain_no_restart_and
             timed().await;
         }
         let calm = timed().await;
-        println!("CALM {calm:?}");
         for (victim, quarters) in members(&cluster).zip((0..4).cycle()) {
             let freeze = async {
                 sleep(calm * quarters / 4).await;
                 world.pause(victim);
             };
             let took = tokio::join!(timed(), freeze).0;
-            println!("TOOK {took:?} {}", entry.failed_attempts());
+            assert!(took < calm + 3 * 2 * ONE_WAY, "{took:?}, and {calm:?} when calm");
+            assert_eq!(entry.failed_attempts(), 0);
             world.resume(victim);
             forgive(&entry, victim).await;
         }
