@@ -2,16 +2,83 @@
 
 ## The problem
 
-At [the full size](runs/where-the-time-goes.md) a chain of five hops took 229 ms, and each of its wide stages about 50. A call was late only at twice the time that nine in ten of its kind take,
-and rows that waited at a shuffle relay pinned the next stage to it.
+At [the full size](runs/where-the-time-goes.md) a chain of five hops took 229 ms on idle machines. With bands on 133 shards, "evidence count" had these stages:
+
+| stage | shards | rows that it gives | one-way legs in sequence: before; now |
+| --- | --- | --- | --- |
+| the gene's proteins | 1 | 10 | 2; 2 |
+| their partners | 10 | 100 | 2; 2 |
+| their compounds | 20 | 1,000 | 2; 2 |
+| their papers | 25 | 10,000 | 4; 2 |
+| their trials | 47 | 100,000 | 4; 2 |
+| the class test, and partial counts | 34 | 30,000 | 4; 2 |
+| the groups, and the top 20 | 5, now the entry node | 20 | 4; 0 |
+| text, for ties and for the answer | | | up to 6; up to 4 |
+
+Halving the legs had [been tried](fewer-round-trips.md#what-did-not-help), and gained nothing. So the time was not in the legs. It was in the slowest call of each stage.
+A call was late only at twice the time that nine in ten of its kind take, and a node could hedge one call in fifty, which is less than one for each wide stage.
+
+## The design
+
+**[A wave](../crates/exec/src/dispatch/wave.rs) is four or more calls that are made together.** Once three in four are answered, the rest get a third of that time more, and then a stand-in.
+While more than half are out, none is late, so large work no longer drains the budget. Stages, text and a head's calls are all waves.
+The budget also grows by twenty hedges a second, so a node that is seldom asked can hedge every straggler, and a busy one adds a fiftieth to its packets.
+
+**[Rows pass through the entry node](../crates/exec/src/dispatch/direct.rs) if it has room,** where they would have waited at shuffle relays. Every task then carries its input, so any replica can run it, and the last grouping needs no stage.
+The room is reserved beforehand. It is for up to 4 MiB of expected rows, and a 256th of the memory for queries. Larger stages, and those on more than 48 nodes, go through heads as before.
 
 ## What it gains
 
-A simulation of 399 nodes with bands, in which each node passes one message at a time and loses its cores for 9% of the time. Times are in ms.
+**These figures are from a model.** [`stalls.rs`](../crates/node/tests/stalls.rs) runs 399 simulated nodes with those bands. Each passes one message at a time, at 150 µs and 170 MB/s.
+Each loses its cores for spells of 20 ms on average, for 9% of the time on average, and a few for half of it. The 20 ms is a guess, the model has no disk, and its third stage runs on all 133 shards.
+Before the changes it gave 224 ms for the query that took 228 on the real machines, though in its first seconds, which are slower than the later ones below.
 
-| "evidence count" | median | 90% | messages of the whole run |
-| --- | --- | --- | --- |
-| before | 224 | 290 | 186,000 |
-| [waves](../crates/exec/src/dispatch/wave.rs), and a larger budget | 152 | 231 | 176,000 |
-| wide stages by [direct calls](../crates/exec/src/dispatch/direct.rs) | 181 | 260 | 156,000 |
-| **both** | **121** | **163** | 152,000 |
+Each cell is the median and the 90th percentile of 100 queries, in ms, from one run. All rows have the larger budget.
+
+| | evidence count | distinct trials | four small hops | evidence count, with no stalls | messages |
+| --- | --- | --- | --- | --- | --- |
+| neither | 179; 252 | 130; 187 | 42; 76 | 52; 55 | 175,000 |
+| waves | 129; 214 | 101; 158 | 27; 52 | 52; 55 | 187,000 |
+| through the entry node | 149; 211 | 151; 217 | 40; 91 | 40; 44 | 147,000 |
+| **both** | **91; 135** | **89; 132** | **26; 58** | **40; 43** | 164,000 |
+
+The third row agrees with the real machines: without waves, direct calls gain nothing for a query that ends in no grouping. With no stalls at all, the last row still hedges 2.6 calls for each query.
+
+**The price** is that a chain's rows load its entry node, about 350 kB each way for the largest stage. The scenario `hops` lets 5% of the bytes of "evidence count" reach that node. It was not run again, and must now miss that on 13 to 48 shards, or with bands.
+
+## What did not help
+
+These ran in the model's first seconds, where the kept design had 119 to 125 ms. Differences under 10 are noise.
+
+| | evidence count, ms |
+| --- | --- |
+| heads that bring all rows back to the entry node, so that they can be replaced | 140 |
+| the same, with cells of 7 in place of 23 | 146 |
+| the budget of one call in fifty; of one in ten | 125; 121 |
+| pings put off while answers still arrive | 120, and 3% fewer messages |
+| a margin that counts from the first answer | 117 |
+
+Later in a run, where the kept design has about 90, direct calls to all 133 shards took 223, which suggests that the entry node's own queue is the next limit.
+A second stand-in for a late stand-in took 103, and shunning twenty times as long took 133. Some of these are in [a patch](variants/wave-switches.patch).
+
+## Why rows do not flow from hop to hop
+
+It was not built, for these reasons, which are arithmetic alone.
+
+- **It does not remove the wait for the slowest.** A late shard's 2,000 rows are for all 34 next shards, so each of those waits for it, and the next hop meets its own slowest.
+- Straight from shard to shard, that hop is 1,600 messages. Through heads it is three legs, where the entry node takes two.
+- A task that is fed by others cannot be given to a stand-in, unless its input is kept twice. And stand-ins are what gained.
+- The first hop has one sender, and could be forwarded. That saves one leg of sixteen.
+
+## What went wrong
+
+For a few minutes, returned rows were cut by shard as they came back. If other tasks of that stage had sent theirs to a relay, the head then replaced the rows that a task carried, and **the answer lacked them.**
+Reading found it, and no test had. The early cut is gone, the head asserts that it replaces nothing, and `cells.rs` has a stage that is meant to end both ways.
+
+`scripts/delayed` got the same model for real processes, but has given no figure: 399 nodes cannot open their connections through its one process.
+
+## Not done
+
+- Queries still start again for a pinned call: `Intern`, a visited set, an overlay, or rows too many for the entry node. So the hedging of whole queries stays.
+- The two ends of "gene to disease" are still walked in turn, which costs two stages.
+- The cost model knows nothing of bands. On a small graph it prefers a scan of 133 shards to a hop on 20.
