@@ -110,7 +110,7 @@ fn pattern(class: usize, gene: u64) -> String {
 }
 
 /// The sorted times of each class.
-async fn times(world: &World, cluster: &TestCluster, queries: u32) -> Vec<Vec<Duration>> {
+async fn times(cluster: &TestCluster, queries: u32) -> Vec<Vec<Duration>> {
     let entries: Vec<Arc<Node>> = cluster.running().into_iter().step_by(7).collect();
     let query = async |number: u32| {
         sleep(Duration::from_millis(12) * number).await;
@@ -136,8 +136,8 @@ fn how_long_chains_take() {
         world.set_write_cost(WRITE_COST);
         (1..=NODES).for_each(|node| world.set_slowness(node, 3));
         let measure = async {
-            times(&world, &cluster, 560).await;
-            times(&world, &cluster, 400).await
+            times(&cluster, 560).await;
+            times(&cluster, 400).await
         };
         let times = tokio::select! {
             _ = join_all((1..=NODES).map(|node| steal(&world, node))) => unreachable!(),
