@@ -538,11 +538,13 @@ impl Peers {
             );
             found.sort_by_key(|(_, _, peer)| peer.ping_ended_at);
             let mut pings_left = SLOW_PINGS_PER_QUERY;
+            // Slow peers may share a machine, so they share the pings too.
+            let slow_peers = found.iter().filter(|(_, condition, _)| !condition.is_down).count() as u32;
             found.retain_mut(|(node, condition, peer)| {
                 if condition.is_down || peer.pinged_at.is_some() {
-                    self.watch(*node, peer, timeout);
+                    self.watch(*node, peer, timeout, 1);
                 } else if pings_left > 0 {
-                    self.watch(*node, peer, timeout);
+                    self.watch(*node, peer, timeout, slow_peers);
                     pings_left -= usize::from(peer.pinged_at.is_some());
                 } else {
                     return peer.ping_ended_at.is_none_or(|at| at.elapsed() < SLOWNESS_KEPT);
@@ -584,13 +586,13 @@ impl Peers {
 
     /// The peer's condition if it is bad. The peer is then pinged again, so that its recovery is noticed.
     fn trouble(&self, node: NodeId, peer: &mut Peer, class: Class, timeout: Duration) -> Option<Condition> {
-        peer.trouble(class, timeout).inspect(|_| self.watch(node, peer, timeout))
+        peer.trouble(class, timeout).inspect(|_| self.watch(node, peer, timeout, 1))
     }
 
-    fn watch(&self, node: NodeId, peer: &mut Peer, timeout: Duration) {
+    fn watch(&self, node: NodeId, peer: &mut Peer, timeout: Duration, sharers: u32) {
         // A brief trouble is watched closely, and the end of a long one is noticed late by only a part of its length.
         let troubled_for = peer.troubled_since.get_or_insert_with(Instant::now).elapsed();
-        let gap_max = WATCH_GAP_PER_NODE * self.0.env.net.known_nodes() as u32;
+        let gap_max = WATCH_GAP_PER_NODE * self.0.env.net.known_nodes() as u32 * sharers;
         self.ping_unless_recent(node, peer, (troubled_for / TOLERATED_LOSS_PARTS).min(gap_max).max(timeout));
     }
 
