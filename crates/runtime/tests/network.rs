@@ -217,6 +217,21 @@ fn a_firewall_against_datagrams_delays_two_calls_and_they_are_used_again_once_it
 }
 
 #[test]
+fn a_quiet_connection_uses_its_stream_once_a_minute() {
+    sim::run(9, async |world| {
+        let (one, two) = (world.start(1), echoing(world.start(2)));
+        upgrade([&one, &two], Format::V17);
+        share_of_datagrams(&one, &two, 0).await;
+        let before = two.net.traffic().datagrams_received;
+        for _ in 0..200 {
+            sleep(SECOND).await;
+            one.net.call(2, echo("")).await.unwrap();
+        }
+        assert_eq!(two.net.traffic().datagrams_received - before, 197);
+    });
+}
+
+#[test]
 fn a_busy_connection_keeps_to_its_stream() {
     sim::run(8, async |world| {
         let (one, two) = (world.start(1), echoing(world.start(2)));

@@ -187,9 +187,9 @@ impl Outbound {
         calls.last_number += 1;
         let may_overtake =
             may_overtake && calls.ending.is_none() && self.is_open() && calls.shortcut.is_quiet();
-        let in_slot = calls.shortcut.number_for(calls.last_number, request.len());
-        let in_slot = in_slot.filter(|_| may_overtake && self.outbox.may_send());
-        let number = in_slot.unwrap_or(calls.last_number);
+        let (count, may_take_slot) = (calls.last_number, may_overtake && self.outbox.may_send());
+        let in_slot = may_take_slot.then(|| calls.shortcut.number_for(count, request.len())).flatten();
+        let number = in_slot.unwrap_or(count);
         match &calls.ending {
             Some(Ending::Idle) => return Err(request),
             Some(Ending::Failed(error)) => drop(sender.send(Err(error.clone()))),

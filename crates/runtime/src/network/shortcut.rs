@@ -34,6 +34,8 @@ const RESEND_AFTER: Duration = Duration::from_millis(100);
 pub(super) const TICK: Duration = Duration::from_millis(150);
 /// After so many calls in a row have been sent again or given up, the path has to be probed anew.
 const MISSES_MAX: u32 = 2;
+/// Firewalls forget a stream that is never used. So after this long one call takes it.
+const STREAM_REST_MAX: Duration = Duration::from_secs(60);
 const PROBE_GAP_MIN: Duration = Duration::from_secs(1);
 const PROBE_GAP_MAX: Duration = Duration::from_secs(60);
 
@@ -73,6 +75,7 @@ struct Path {
     datagrams: Arc<dyn Datagrams>,
     slots: [Option<Sent>; SLOTS],
     misses: u32,
+    stream_used_at: Instant,
     probe_at: Instant,
     probe_gap: Duration,
 }
@@ -125,7 +128,14 @@ impl Calling {
 
     pub fn open(&mut self, datagrams: Arc<dyn Datagrams>) {
         let (slots, probe_at, probe_gap) = (Default::default(), Instant::now(), PROBE_GAP_MIN);
-        self.path = Some(Box::new(Path { datagrams, slots, misses: MISSES_MAX, probe_at, probe_gap }));
+        self.path = Some(Box::new(Path {
+            datagrams,
+            slots,
+            misses: MISSES_MAX,
+            stream_used_at: probe_at,
+            probe_at,
+            probe_gap,
+        }));
     }
 
     pub fn probe_if_due(&mut self) -> Option<Departure> {
@@ -137,8 +147,12 @@ impl Calling {
     }
 
     /// The number for the connection's `count`th call, if that can have a slot.
-    pub fn number_for(&self, count: u64, request_bytes: usize) -> Option<u64> {
-        let path = self.path.as_ref().filter(|it| it.misses < MISSES_MAX)?;
+    pub fn number_for(&mut self, count: u64, request_bytes: usize) -> Option<u64> {
+        let path = self.path.as_mut().filter(|it| it.misses < MISSES_MAX)?;
+        if path.stream_used_at.elapsed() > STREAM_REST_MAX {
+            path.stream_used_at = Instant::now();
+            return None;
+        }
         let slot = path.slots.iter().position(Option::is_none)?;
         (request_bytes <= path.datagrams.frame_bytes_max())
             .then_some(IN_SLOT | (count * SLOTS as u64 + slot as u64))
