@@ -9,8 +9,8 @@ use tokio::time::Instant;
 use crate::Priority;
 use crate::tuning::{
     FIRST_LOOK_MAX, HEDGES_PER_CALL, HEDGES_PER_DIAL, HEDGES_PER_SECOND, PATIENCE_MIN, PATIENCE_TIMES,
-    SAVED_CALL_HEDGES_MAX, SHUN_DOUBLINGS_MAX, SHUN_TIME_MIN, SILENCE_MIN, TIMELY_CALLS_PER_OUTRUN,
-    TIMEOUT_MIN,
+    PINGS_PER_CALL, SAVED_CALL_HEDGES_MAX, SAVED_PINGS_MAX, SHUN_DOUBLINGS_MAX, SHUN_TIME_MIN, SILENCE_MIN,
+    TIMELY_CALLS_PER_OUTRUN, TIMEOUT_MIN,
 };
 
 /// A longer call raises the estimate by the first factor, and a shorter one lowers it by the second. So it settles
@@ -56,6 +56,7 @@ pub(crate) struct Patience {
     /// The median of all calls, most of which are little more than a round trip.
     trip: Duration,
     hedges: f64,
+    pings: f64,
     paid_until: Instant,
     pub repeated_calls: u64,
 }
@@ -66,6 +67,7 @@ impl Default for Patience {
             usual: FxHashMap::default(),
             trip: SILENCE_MIN / PATIENCE_TIMES,
             hedges: SAVED_CALL_HEDGES_MAX,
+            pings: SAVED_PINGS_MAX,
             paid_until: Instant::now(),
             repeated_calls: 0,
         }
@@ -75,6 +77,7 @@ impl Default for Patience {
 impl Patience {
     pub fn begin_call(&mut self, kind: CallKind) -> Timing {
         self.earn(HEDGES_PER_CALL);
+        self.pings = SAVED_PINGS_MAX.min(self.pings + PINGS_PER_CALL);
         let silence = (self.trip * PATIENCE_TIMES).min(TIMEOUT_MIN);
         let patience = self.usual.get(&kind).map_or(silence, |&usual| usual * PATIENCE_TIMES);
         Timing { patience, first_look: patience.min(FIRST_LOOK_MAX.max(2 * silence)), silence }
@@ -96,6 +99,12 @@ impl Patience {
     pub fn earn_by_time(&mut self, was_calm: bool) {
         let time = std::mem::replace(&mut self.paid_until, Instant::now()).elapsed();
         self.earn(if was_calm { HEDGES_PER_SECOND * time.as_secs_f64() } else { 0.0 });
+    }
+
+    pub fn pay_for_ping(&mut self) -> bool {
+        let can_pay = self.pings >= 1.0;
+        self.pings -= f64::from(u8::from(can_pay));
+        can_pay
     }
 
     /// A call that is merely late leaves half of the budget to those whose nodes are silent.

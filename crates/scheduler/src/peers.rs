@@ -26,10 +26,10 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::patience::{CallKind, Doubt, Patience, Record, Timing};
 use crate::queue::CrowdDelays;
 use crate::tuning::{
-    LATENESS_HALF_LIFE, LOST_AFTER_DIALLING, LOST_AFTER_LATE_PINGS, LOST_AFTER_MAX, PROBE_GAP_PER_NODE,
-    QUEUE_DELAY_MAX, ROUNDS_PER_TIMEOUT, SAMPLES_AVERAGED, SLOW_PING_HALF_LIFE, SLOW_PINGS_PER_QUERY,
-    SLOWNESS_KEPT, STEERING_MARGIN, TIMEOUT_MAX, TIMEOUT_MIN, TIMEOUTS_PER_LAG, TOLERATED_LOSS_PARTS,
-    UNAVAILABLE_AFTER, WATCH_GAP_PER_NODE,
+    FREE_PINGS_NODES_MAX, LATENESS_HALF_LIFE, LOST_AFTER_DIALLING, LOST_AFTER_LATE_PINGS, LOST_AFTER_MAX,
+    PROBE_GAP_PER_NODE, QUEUE_DELAY_MAX, ROUNDS_PER_TIMEOUT, SAMPLES_AVERAGED, SLOW_PING_HALF_LIFE,
+    SLOW_PINGS_PER_QUERY, SLOWNESS_KEPT, STEERING_MARGIN, TIMEOUT_MAX, TIMEOUT_MIN, TIMEOUTS_PER_LAG,
+    TOLERATED_LOSS_PARTS, UNAVAILABLE_AFTER, WATCH_GAP_PER_NODE,
 };
 use crate::{Class, Priority, Scheduler};
 
@@ -198,6 +198,10 @@ impl Peer {
         (self.ping_ended_at.is_some() && !was_ready) || self.silence() > timeout
     }
 
+    fn is_ping_due(&self, gap: Duration) -> bool {
+        self.pinged_at.is_none() && self.ping_ended_at.is_none_or(|at| at.elapsed() >= gap)
+    }
+
     /// Its condition, if that is bad.
     fn trouble(&self, class: Class, timeout: Duration) -> Option<Condition> {
         Some(self.condition(class, timeout)).filter(|it| it.is_down || it.latency > STEERING_MARGIN)
@@ -277,7 +281,7 @@ impl Peers {
             let has_failed = peer.ping_ended_at.is_some() && peer.pong.is_none();
             let is_silent = has_failed || peer.pinged_at.is_some_and(|at| at <= round_began);
             silent_rounds = if is_silent { silent_rounds + 1 } else { 0 };
-            self.ping_for_call(node, peer, began, timeout);
+            self.ping_unless_recent(node, peer, self.gap_for_call(peer, began, timeout));
             if !peer.lag().is_zero() && peer.ping_ended_at.is_some_and(|at| at >= round_began) {
                 return peer.lag();
             }
@@ -297,9 +301,17 @@ impl Peers {
 
     /// As [`Peers::check`], because `node` has been slow once, or for another. It is shunned while that ping is out.
     pub fn doubt(&self, node: NodeId) {
-        self.check(node);
-        if let Some(peer) = self.0.state.lock().peers.get_mut(&node) {
-            peer.record.is_doubted = peer.pinged_at.is_some();
+        let state = &mut *self.0.state.lock();
+        self.ping_on_a_guess(state, node, state.timeout());
+        state.peers.entry(node).and_modify(|peer| peer.record.is_doubted = peer.pinged_at.is_some());
+    }
+
+    /// As [`Self::ping_unless_recent`], if the budget allows it. When most calls are late, no single peer has stalled.
+    fn ping_on_a_guess(&self, state: &mut State, node: NodeId, gap: Duration) {
+        let peer = state.peers.entry(node).or_default();
+        let is_free = || self.0.env.net.known_nodes() <= FREE_PINGS_NODES_MAX;
+        if peer.is_ping_due(gap) && (is_free() || state.patience.pay_for_ping()) {
+            self.ping_unless_recent(node, peer, gap);
         }
     }
 
@@ -365,19 +377,24 @@ impl Peers {
             return Duration::ZERO;
         }
         let mut state = self.0.state.lock();
+        let timeout = state.timeout();
         let peer = state.peers.entry(node).or_default();
         let said = peer.pong.as_ref().map_or(Duration::MAX, |pong| pong.health.lag);
         let is_news = peer.ping_ended_at.is_some_and(|at| at >= began);
         let silence = peer.silence().max(if is_news { said } else { Duration::ZERO });
-        self.ping_for_call(node, peer, began, gap / 2);
+        let gap = self.gap_for_call(peer, began, gap / 2);
+        match began.elapsed() < timeout {
+            true => self.ping_on_a_guess(&mut state, node, gap),
+            false => self.ping_unless_recent(node, peer, gap),
+        }
         silence
     }
 
     /// A peer that is only busy has many late calls, and their pings must not be what keeps it so.
-    fn ping_for_call(&self, node: NodeId, peer: &mut Peer, began: Instant, gap_min: Duration) {
+    fn gap_for_call(&self, peer: &Peer, began: Instant, gap_min: Duration) -> Duration {
         let age_at_answer = peer.ping_ended_at.map_or(Duration::ZERO, |at| at - began);
         let gap_max = TIMEOUT_MAX.min(PROBE_GAP_PER_NODE * self.0.env.net.known_nodes() as u32);
-        self.ping_unless_recent(node, peer, gap_min.max(gap_max.min(2 * age_at_answer)));
+        gap_min.max(gap_max.min(2 * age_at_answer))
     }
 
     /// Pays for making a call a second time, if the budget allows it.
@@ -598,7 +615,7 @@ impl Peers {
 
     /// A peer gets at most one ping in each timeout. When everything is late, more would be a load of their own.
     fn ping_unless_recent(&self, node: NodeId, peer: &mut Peer, timeout: Duration) {
-        if peer.pinged_at.is_none() && peer.ping_ended_at.is_none_or(|at| at.elapsed() >= timeout) {
+        if peer.is_ping_due(timeout) {
             peer.pinged_at = Some(Instant::now());
             peer.unconfirmed_since = peer.unconfirmed_since.or(peer.pinged_at);
             self.0.env.tasks.spawn(self.clone().ping(node)).detach();
@@ -719,6 +736,26 @@ mod tests {
             assert!(busy.env().net.traffic().messages_received <= 8);
             world.pause(2);
             timeout(TIMEOUT_MAX + 2 * TIMEOUT_MIN, silence).await.unwrap();
+        });
+    }
+
+    #[test]
+    fn when_all_its_calls_are_late_a_node_among_hundreds_pings_few_peers_until_they_are_a_timeout_old() {
+        sim::run(1, async |world| {
+            let (peers, began) = (start(&world, 1), Instant::now());
+            (1..=399).for_each(|node| peers.env().net.set_address(node, "anywhere"));
+            let pinged_after_look = || {
+                (2..=201).for_each(|node| _ = peers.probe(node, began, Duration::ZERO));
+                peers.0.state.lock().peers.values().filter(|it| it.pinged_at.is_some()).count()
+            };
+            (2..=201).for_each(|node| world.isolate(node));
+            assert_eq!(pinged_after_look(), 32);
+            let kind =
+                CallKind::of::<Ping>(crate::Job::for_query(Class::default(), began, began, 1).priority());
+            (0..80).for_each(|_| _ = peers.begin_call(kind, 2));
+            assert_eq!(pinged_after_look(), 42);
+            sleep(TIMEOUT_MIN).await;
+            assert_eq!(pinged_after_look(), 200);
         });
     }
 

@@ -164,6 +164,12 @@ pub const SLOWNESS_KEPT: Duration = Duration::from_secs(10);
 /// Otherwise a shard with a queue gets ten pings for each call.
 pub const PROBE_GAP_PER_NODE: Duration = Duration::from_millis(1);
 
+/// Among more nodes than this, a ping for a call that is younger than the timeout is paid from a budget. Each call earns this
+/// part of one, and a node saves up enough for a whole machine of peers.
+pub const FREE_PINGS_NODES_MAX: usize = 48;
+pub const PINGS_PER_CALL: f64 = 0.125;
+pub const SAVED_PINGS_MAX: f64 = 32.0;
+
 /// A calm node sends hardly any pings, so the slow ones of a busy spell have to be forgotten with time.
 pub const SLOW_PING_HALF_LIFE: Duration = Duration::from_secs(1);
 
