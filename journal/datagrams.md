@@ -52,3 +52,45 @@ So a connection with a call every 15 ms or oftener keeps to its stream.
 
 A late call had its node pinged at every look, which is about ten times in 200 ms, although each ping was answered. In a large cluster the next one now waits until the call is three times as old, or for 1 ms for each node.
 The price is that a node which freezes in the middle of a long call is noticed later, by up to 400 ms among 399 nodes.
+
+That was not enough. On 1,000 nodes of 40 machines, in a collapse, there were still as many pings as calls. Each rule had bounded the pings to one peer, and none a node's pings together. So above 48 nodes:
+
+- **A ping for a call that is younger than the timeout is paid from a budget,** of one for eight calls and 32 saved up. When most calls are late, no single peer has stalled. Without credit, a stall is noticed after 100 ms or more, and not after 30.
+- **Slow peers share the 250 pings a second** that each had to itself. Twenty-five on one machine had drawn 6,000.
+- **A ping opens no connection.** It used to borrow that of the queries and dial its own meanwhile, and carried pings made a pair count as busy. On full machines the sockets had doubled. A slow handshake also puts off the next that can wait.
+
+These are counted in unit tests only. Their gain on a cluster was not measured by itself.
+
+## Faults
+
+51 real nodes with TLS, 128 MiB each and an MTU of 1,500 ran the varied mix at 40/s beside writes, on a crowded machine. They were rolled from 7c73128f zone by zone and upgraded, and then two were killed. Then 5% of the datagrams were dropped, and then all.
+No request failed, and none of 4,171 checked answers was wrong. No datagram or carried call was sent before the upgrade, and no node passed 23 MiB. The times of that run mean nothing.
+
+## Connections among 1,000 nodes
+
+[An earlier count](cold-nodes.md#connections) of 118,000 was taken too early. With a million triples, on an idle machine, once:
+
+| | TCP connections | pairs of UDP sockets |
+| --- | --- | --- |
+| just after the founding | 53,563 | 0 |
+| for two minutes after the load | 447,111 | 0 |
+| after three minutes | **84,156** | 0 |
+| after 1,200 queries of the main mix, through all nodes | **84,156** | 33,319 |
+
+The peak after the load was not traced. The guess is that each replica fetched text for its star files from every shard.
+
+## Six nodes
+
+Short queries of the mix seed 7101, on 10 million triples and 16 idle cores, in turn. The later build has other changes too, and its host was busy during the third run.
+
+| CPU of a query, µs | 7c73128f | with datagrams |
+| --- | --- | --- |
+| at 4,000/s | 823, 801, 792 | 893, 812, 1,084 |
+| at 500/s | 1,385, 1,240, 1,236 | 1,438, 1,145, 1,587 |
+| context switches, at 4,000/s | 6.3 | 6.2 |
+
+We had guessed that the accounts of waits, or the timers of hedged calls, had made six nodes 9% dearer. In two pairs of profiles the kernel took 379 and 406 µs, against 412 and 401 before.
+Of about 1,050 µs under the profiler, the worker has gained 8, the dispatcher 5, the network 4, the accounts 3 and the failure detector 2, and the caches have lost 11. **So there is no one thing to undo, and a short query is no cheaper.**
+A hedge's timer does cost a system call, since it is due before any other and tokio then writes to its `eventfd`.
+
+The largest layer that could go is the snapshot, with six of a short query's 8.5 messages. Three of six voters meet every majority, but not every majority of the five or seven that one change makes of them. That was not built.
