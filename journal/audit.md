@@ -18,3 +18,13 @@ With the audit off, a request pays one branch in the guard and one in each handl
 ## Cost
 
 Records share a sync. While requests overlap, syncs are at least 2 ms apart. A lone client's are not delayed.
+
+`scripts/trust-costs` sent look-ups to one of six nodes with 100 million triples, on one idle machine. These are the microseconds of CPU that all nodes spent for each, in three runs. The runs without the audit came first, and were not alternated with the others.
+
+| clients | off | on |
+| --- | --- | --- |
+| 16 | 760, 762, 605 | 646, 618, 771 |
+| 1 | 1,277, 1,265, 1,017 | 1,675, 1,558, 1,312 |
+
+With 16 clients the cost is lost in a noise of about 20%, so the aim of 10% is neither shown nor refuted. **A lone client misses it,** by about 26%, since each of its queries has a sync of its own.
+The gap's own gain was not measured, and nor was the cost with the audit off. The room that is set aside has no test on a disk that is really full.

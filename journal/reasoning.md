@@ -67,6 +67,7 @@ That is at most 1.33 times as long, against an aim of 1.5.
 Now a node asks the leader whether the axioms' predicates have been written, as for [exact copies](exact-hierarchies.md), and meanwhile looks up their ids, since an absent one may have come. Almost every write has `rdf:type`,
 so the leader also notes the last commit for each of 16,384 hashes of a predicate with its object. Its exact window of recent quads would have done without that, but each node would have it scan every write.
 A first version passed `rdf:type` twice to a look-up whose terms must differ, and so missed a new transitive property. Its test caught that. Limited tokens still read again, since the time would tell of hidden writes.
+By `scripts/trust-costs`, a small query right after a write now takes 2.7 ms on six nodes, against 1.55 by hand. That is 1.7 times, so **the aim is still missed,** by the one trip. LUBM was not run again.
 
 A query without `infer` gained two look-ups among its parameters and one branch. That was not timed.
 

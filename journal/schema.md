@@ -17,3 +17,8 @@ A sample is whatever a `LIMIT` finds first, so it leans to the low ids of a few 
 `/mcp` has no design of its own to speak of. It keeps no sessions, so any node takes any request. Its default graph is the union, since that is what its schema describes.
 
 ## Times
+
+By `scripts/trust-costs`, on six nodes of one idle machine, the description of 100 million triples takes 1.4 to 1.6 s, and 2.3 s the first time. **That misses the aim of one second.**
+It is 225 sampling queries, six at a time, and 6 MB of N-Triples. A million triples, all joined, take 1.0 s. Neither has been profiled. Data in named graphs was not timed, and there a count must drop duplicates.
+
+A first version had no bound on the links of a small store. On 300,000 triples a node of 256 MiB refused it, so it now has the commonest 10,000.

@@ -21,4 +21,15 @@ The engine gained nothing, so nodes of format 16 run their part, and spilling, h
 ## Checks
 
 `tests/clients/shacl.py` runs on three nodes with four shards. All 98 core tests of the W3C pass, with their full results. Blank nodes are compared only as blank.
-Random shapes, nested two deep with all kinds of paths, give the same results as pySHACL.
+1,000 random cases, nested two deep with all kinds of paths, gave the same results as pySHACL. CI runs 300 of them.
+A review found that a token which may not read the default graph had it conform. That is now a 403.
+
+## Times
+
+`scripts/trust-costs` has four node shapes with 28 constraints, to which the benchmark's graph conforms. hexad ran as six nodes on one idle machine of 32 cores, built with the profile `quick`.
+The others ran on a busy machine, so theirs are only orders of magnitude.
+
+| triples | hexad, three runs | Jena 4.5, in memory | pySHACL 0.40 |
+| --- | --- | --- | --- |
+| 1 million | 0.08 to 0.13 s | 10 to 18 s, after 24 s of parsing | 91 s of CPU, with parsing |
+| 100 million | 4.0 to 4.3 s, against an aim of 30 | not run | not run |
