@@ -56,6 +56,9 @@ The first plan was to stop pushing for 10 s after any lost race. But one race in
 
 The second build also had the next section's change, and fewer reports. The machine had a load of 200, which is why so few nodes cost so much.
 
+**399 nodes were not measured on idle cores, and starved cores may fare worse.** On 201 nodes at a load of 340, the median write took 0.7 and 1.1 s polled, and 1.3 and 4.5 s pushed, twice in turn. Queries took 1.3 to 1.4 times as long.
+The load was not steady, so that may be noise. But a polling replica that is late takes several rounds as one, while a push wakes it for each. If that is the cause, a replica that finds pushes waiting should go back to asking for a while.
+
 | not built | why |
 | --- | --- |
 | Join the look-ups of several writes at a relay. | A relay gets a write every 30 ms and is done with it in a few. Joining would mean waiting. |
