@@ -81,6 +81,8 @@ A call is now late after 2.5 times the median, unless that would hedge over a fi
 | 10% do | 53; 79; 105 | **15; 53; 111** |
 | none, but times are exponential around 4 ms | 14; 20; 105 | 12; 19; 111 |
 
+At first the median followed each call by a twentieth. It then ran after a quick spell, and `few_calls_are_hedged_when_all_are_slow` failed. Its steps now shrink twentyfold over 300 calls. The table is from before that.
+
 **The floor under stalls.** If each node stalls for 20 to 200 ms during 1% of the time, about 2.6% of writes meet a stall of their entry node or of the leader. Nothing can go round either within 200 ms.
 By arithmetic the p99 is then 77 ms above a usual write, so 0.6 of 7c73128f's 150 ms would need a usual write of 13 ms. Rounds are 25 ms apart at this size.
 

@@ -22,15 +22,22 @@ const MEDIANS_PER_DELAY: f64 = 2.5;
 const HEDGED_SHARE_MAX: f64 = 0.2;
 /// How far one call moves an estimate, as a logarithm.
 const STEP: f64 = 0.1;
+/// The median's steps shrink to this, or a quick spell would have the usual calls after it hedged.
+const MEDIAN_STEP_MIN: f64 = 0.005;
+const MEDIAN_STEP_DECAY: f64 = 0.99;
 
 pub(super) struct Stragglers {
     /// The times that half of the calls exceed, and that [`HEDGED_SHARE_MAX`] of them do.
     quantiles: Mutex<[Duration; 2]>,
+    median_step: Mutex<f64>,
 }
 
 impl Default for Stragglers {
     fn default() -> Self {
-        Self { quantiles: Mutex::new([FIRST_DELAY.div_f64(MEDIANS_PER_DELAY), FIRST_DELAY]) }
+        Self {
+            quantiles: Mutex::new([FIRST_DELAY.div_f64(MEDIANS_PER_DELAY), FIRST_DELAY]),
+            median_step: Mutex::new(STEP),
+        }
     }
 }
 
@@ -66,8 +73,11 @@ impl Stragglers {
 
     /// A call that a spare has ended took longer than both quantiles, which is all that they need to know.
     fn note(&self, time: Duration) {
-        for (quantile, share) in self.quantiles.lock().iter_mut().zip([0.5, HEDGED_SHARE_MAX]) {
-            let step = STEP * (f64::from(time > *quantile) - share);
+        let mut median_step = self.median_step.lock();
+        *median_step = MEDIAN_STEP_MIN.max(*median_step * MEDIAN_STEP_DECAY);
+        let rules = [(0.5, *median_step), (HEDGED_SHARE_MAX, STEP)];
+        for (quantile, (share, step)) in self.quantiles.lock().iter_mut().zip(rules) {
+            let step = step * (f64::from(time > *quantile) - share);
             *quantile = quantile.mul_f64(step.exp()).clamp(DELAY_MIN / 4, 2 * TIMEOUT_MIN);
         }
     }
