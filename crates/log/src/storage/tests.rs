@@ -379,12 +379,14 @@ fn a_power_cut_that_leaves_the_note_intact_is_no_doubt() {
                 let store = found(&disk);
                 let mut writer = Writer::new(store.clone(), segment_bytes);
                 world.disk(1).stop_process_after(writes);
+                let mut noted = 0;
                 let is_cut = jobs.iter().any(|job| {
                     job.snapshot.iter().for_each(|snapshot| store.reset(snapshot.position));
-                    writer.run(job).is_err()
+                    writer.run(job).map(|()| noted = noted.max(job.committed)).is_err()
                 });
                 world.crash(1);
                 let disk = world.start(1).disk;
+                assert!(synced::Note::read(&disk).unwrap().synced().committed >= noted);
                 if synced::Note::read(&disk).unwrap().is_intact() {
                     assert_eq!(inspect(&disk).unwrap().doubted, 0, "seed {seed}, after {writes} writes");
                 }
