@@ -51,6 +51,8 @@ scripts/many-loaders BINARY --nodes 8 --zones 1 --node-memory 3GiB --loaders 399
 
 At full size, with these changes, half the loaders had ended after about seven minutes and nine in ten after eight and a half. None failed, but [the last waited for one replica](wide-merges.md#at-full-size-one-replica-held-up-the-last-loads).
 
+**Look-ups now leave out the beginnings that sorted terms share.** In a test, an IRI of 39 bytes then takes under 10. By arithmetic that halves the 5 GB which a machine sent in this step at full size, and saves about a twentieth of its CPU there. No load was timed.
+
 ## Beside queries
 
 Six nodes and their client shared four cores, with 3 million triples and the main mix at 840/s, which is 70% of the top rate. One run of 7 s each, while the machine was busy. The command ran on other cores.
