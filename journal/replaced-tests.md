@@ -634,7 +634,9 @@ It may now recover the load only if that file is on its disk. The other two zone
 ## Loads that wait for merges
 
 Four tests in `sick_disks.rs` kept one replica from merging, and three of them demanded that loads then wait. That is what [held up the load at full size](wide-merges.md#at-full-size-one-replica-held-up-the-last-loads), and is no longer so.
-They now keep two replicas from merging, with the same numbers of loads, budgets and assertions. A new test in `missed_loads.rs` demands that one alone holds up none of 70 loads, takes fewer than 60 runs, and catches up.
+Those three now keep two replicas from merging, with the same numbers of loads, budgets and assertions.
+The fourth, with 155 loads, keeps its one: with two full disks the log came to refuse its loads, for want of two zones. So it would now pass with a lower limit of runs too, and needs another way to stop merges.
+A new test in `missed_loads.rs` demands that one alone holds up none of 70 loads, takes fewer than 60 runs, and catches up.
 ## Tests of the subset of JSON-LD
 
 [All of JSON-LD is now read](json-ld-whole.md), so four tests in `syntaxes` that demanded refusals of valid documents are gone. What is still invalid or ambiguous is in `what_is_invalid_or_ambiguous_is_refused`, and the rest must now give the right quads, there or in the W3C's suite.

@@ -473,9 +473,9 @@ fn a_large_node_whose_merges_are_behind_takes_more_loads_than_they_aim_at() {
     check_whether_loads_wait(1152 << 20, 155, false, false);
 }
 
-/// Leaves two of the last shard's replicas room to adopt a load, and none to merge two. One alone holds nobody up.
-fn keep_from_merging(world: &hexad_runtime::sim::World) {
-    for disk in [4, 5].map(|node| world.disk(node)) {
+/// Leaves these of the last shard's replicas room to adopt a load, and none to merge two. One alone holds nobody up.
+fn keep_from_merging(world: &hexad_runtime::sim::World, nodes: &[u32]) {
+    for disk in nodes.iter().map(|&node| world.disk(node)) {
         let run_bytes = disk.contents().values().map(Vec::len).max().unwrap() as u64;
         disk.set_capacity(Some(disk.used_bytes() + 2 * run_bytes));
     }
@@ -490,7 +490,8 @@ fn check_whether_loads_wait(memory_bytes: usize, loads: u64, is_queried: bool, m
         for token in 0..loads {
             records.push(stage(&cluster, token, &[4, 5, 6]).await);
         }
-        keep_from_merging(world);
+        // If two zones' disks stay full for longer, the log refuses loads.
+        keep_from_merging(world, if loads > 40 { &[4] } else { &[4, 5] });
         let mut waits = 0;
         for record in records {
             while let LoadOutcome::Wait(_) = record.clone().answer(&cluster.node(2)).await.unwrap() {
@@ -519,7 +520,7 @@ fn terms_wait_for_the_merging_of_earlier_loads() {
         for token in 0..40 {
             records.push(stage(&cluster, token, &[4, 5, 6]).await);
         }
-        keep_from_merging(world);
+        keep_from_merging(world, &[4, 5]);
         for record in records {
             if let LoadOutcome::Wait(_) = record.clone().answer(&node).await.unwrap() {
                 let LoadRecord::Step(load, LoadStep::Commit(mut staged)) = record else { panic!() };
