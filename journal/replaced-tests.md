@@ -644,3 +644,8 @@ Three documents with a `@direction` moved from the refusals of RDF 1.2 to `what_
 
 The generator of random documents has more of the new features. It no longer puts a `@base` in a remote context or a relative one in an inner context, or gives a term a context that means something else the second time, since both processors depart from the specification there. Those documents were refused before, and so never compared; `each_context_holds_as_far_as_the_specification_says` has the first and the last kind.
 The comparison no longer excuses a refusal for `@direction` or for a keyword in a node, and now excuses one for a blank node as a property. Nobody else has checked these changes.
+
+## Notes that were put off
+
+`nor_is_it_if_entries_are_noted_with_their_commit` and `one_record_notes_entries_and_their_commit_and_then_damage_to_them_shows` went with [the way of writing that they tested](bugs/fed-before-it-was-noted.md).
+The first one's assertion that a power cut keeps every noted commit stays in `a_power_cut_that_leaves_the_note_intact_is_no_doubt`.

@@ -95,5 +95,5 @@ Five syncs and the lease make 0.8 s at 100 ms, and the rest was not traced. Befo
 
 - **Raft's second round trip** could be half of one if the followers told each other what they have synced. That is 30 messages a round in place of 10.
 
-**Tests.** log: `one_record_notes_entries_and_their_commit_and_then_damage_to_them_shows`, and `nor_is_it_if_entries_are_noted_with_their_commit`, which cuts the power at every write of random logs.
+**Tests.** The two of the log went with [the note that they tested](bugs/fed-before-it-was-noted.md).
 replicas: `a_member_that_keeps_being_asked_has_noted_a_snapshot_before_it_shows_it` and `a_member_remembers_a_snapshot_that_it_has_shown_just_before_a_crash`. The simulated disk takes its time for each job and not for each sync, so no test pins the count of an election.
