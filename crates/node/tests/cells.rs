@@ -20,6 +20,11 @@ async fn loaded(world: &World) -> TestCluster {
     loaded_with(world, TestConfig::new(NODES)).await
 }
 
+fn carrying(mut config: TestConfig) -> TestConfig {
+    config.settings.carry_wide_stages = true;
+    config
+}
+
 async fn loaded_with(world: &World, config: TestConfig) -> TestCluster {
     let (cluster, mut triples) = (TestCluster::start_with(world, config).await, Vec::new());
     for from in 0..SUBJECTS {
@@ -61,6 +66,9 @@ fn the_entry_node_learns_which_member_is_frozen() {
             };
             assert_eq!(those(Peers::is_shunned), [victim], "the very next call must go round it");
             assert!(entry.failed_attempts() - failed_before <= 1);
+            if entry.failed_attempts() > failed_before {
+                assert_eq!(those(Peers::is_down), [victim]);
+            }
             sleep(entry.peers().timeout()).await;
             assert_eq!(those(Peers::is_down), [victim]);
             world.resume(victim);
@@ -110,7 +118,7 @@ fn a_query_that_waited_for_an_election_does_not_also_wait_for_the_old_leader() {
 #[test]
 fn rows_that_came_back_are_joined_by_those_that_waited_at_a_relay() {
     sim::run(4, async |world| {
-        let cluster = TestCluster::start(&world, NODES).await;
+        let cluster = TestCluster::start_with(&world, carrying(TestConfig::new(NODES))).await;
         let triple =
             |s: String, p: &str, o: String| [format!("<x:{s}"), format!("<x:{p}"), format!("<x:{o}")];
         let (starts, usual, most) = (100, 30, 6_000);
@@ -133,7 +141,8 @@ fn with_room_at_the_entry_node_a_frozen_member_costs_a_wide_chain_no_restart_and
     const ONE_WAY: Duration = Duration::from_millis(4);
     sim::run(5, async |world| {
         let cluster =
-            loaded_with(&world, TestConfig { memory_bytes: 3 << 30, ..TestConfig::new(NODES) }).await;
+            loaded_with(&world, carrying(TestConfig { memory_bytes: 3 << 30, ..TestConfig::new(NODES) }))
+                .await;
         let entry = cluster.node(ENTRY);
         let timed = async || {
             let began = Instant::now();

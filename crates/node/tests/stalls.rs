@@ -33,6 +33,7 @@ const CHAIN: &str = "<x:encodes> ?p1 . ?p1 <x:interacts> ?p2 . ?c <x:targets> ?p
 
 async fn loaded(world: &World) -> TestCluster {
     let mut config = TestConfig::new(NODES);
+    config.settings.carry_wide_stages = true;
     config.memory_bytes = 3 << 30;
     config.settings = hexad_node::Settings {
         hub_entries_min: Some(3_000),

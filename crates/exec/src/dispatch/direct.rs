@@ -23,8 +23,8 @@ use crate::worker::{Context, hand_out};
 const ROWS_BYTES_MAX: f64 = 65_536.0;
 /// Each task may return its equal part of this, so that some skew or a low estimate still needs no exchange.
 const RETURNED_BYTES_MAX: f64 = 4.0 * ROWS_BYTES_MAX;
-/// Rows that wait at a shuffle relay pin the next stage to it, and heads take a second trip. So where there are any, the entry
-/// node makes room for so many times the rows that it expects, up to so many bytes and one part in so many of its memory for queries.
+/// Rows that wait at a shuffle relay pin the next stage to it, and heads take a second trip. So where there are any, an entry
+/// node with `carry_wide_stages` makes room for so many times the rows that it expects, up to so many bytes and one part in so many of its memory for queries.
 const ROOM_TIMES: f64 = 16.0;
 const ROOM_BYTES_MAX: usize = 8 << 20;
 const ROOM_PARTS: usize = 128;
@@ -63,7 +63,8 @@ pub(super) fn make_room(
     // The last rows come here by any way, so their size is no reason to take a longer one.
     let passing_bytes = if output.is_for_entry() { 0.0 } else { expected_bytes };
     let (bytes, worker) = (passing_bytes.max(carried_bytes as f64), &context.worker);
-    if context.header.cells.have_heads() && ROOM_TIMES * bytes > worker.tuned(RETURNED_BYTES_MAX) {
+    let may_carry = worker.budget.limits.carry_wide_stages && context.header.cells.have_heads();
+    if may_carry && ROOM_TIMES * bytes > worker.tuned(RETURNED_BYTES_MAX) {
         let most = ROOM_BYTES_MAX.min(worker.env.memory.limit(Pool::Query) / ROOM_PARTS) as f64;
         let copies = if let Route::To(shards) = &output.route { shards.len() as f64 } else { 1.0 };
         let returned_bytes = (ROOM_TIMES * passing_bytes).min(most / copies).max(RETURNED_BYTES_MAX);
