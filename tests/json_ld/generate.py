@@ -117,7 +117,7 @@ class Generator:
         # Under a type, both let it reach the nodes further in, which the specification does not.
         if self.chance(self.novelty / 4) and owner in (None, "a", "b", "c", "name"):
             return [None, context]
-        if self.chance(0.15) and owner is None:
+        if self.chance(0.15) and (owner is None or not self.novelty):
             more = None if self.is_odd() else self.context(depth + 1)
             return [context] + (more if isinstance(more, list) else [more])
         return context

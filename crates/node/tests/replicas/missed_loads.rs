@@ -91,22 +91,32 @@ async fn assert_caught_up(cluster: &TestCluster, commit: Commit) {
 
 #[test]
 fn a_replica_that_does_not_merge_holds_up_no_load_and_takes_no_more_runs_than_it_can_hold() {
-    hexad_runtime::sim::run(1, async |world| {
-        let mut config = TestConfig { shards: Some(1), zones: 4, ..TestConfig::with_three_voters(4) };
+    check_that_the_last_zone_holds_up_no_load(4);
+}
+
+#[test]
+fn nor_does_one_of_only_three() {
+    check_that_the_last_zone_holds_up_no_load(3);
+}
+
+fn check_that_the_last_zone_holds_up_no_load(zones: NodeId) {
+    for_each_seed(async |world| {
+        let mut config =
+            TestConfig { shards: Some(1), zones: zones as _, ..TestConfig::with_three_voters(zones) };
         config.settings.piece_bytes_min = 1 << 20;
-        let (cluster, all) = (TestCluster::start_with(&world, config).await, [1, 2, 3, 4]);
+        let (cluster, all) = (TestCluster::start_with(world, config).await, Vec::from_iter(1..=zones));
         // The file of one load fits, and that of a merge does not.
-        world.disk(4).set_file_bytes_max(Some(40_000));
+        world.disk(zones).set_file_bytes_max(Some(40_000));
         let mut commit = 0;
         for number in 0..70 {
             let committed = timeout(60 * SECOND, load_on(&cluster, 3_000, &all, &all)).await;
             commit = committed.unwrap_or_else(|_| panic!("load {number} waits"));
         }
         sleep(5 * SECOND).await;
-        let slow = cluster.node(4);
+        let slow = cluster.node(zones);
         assert!((40..60).contains(&slow.replicas().longest_list()), "{}", slow.replicas().longest_list());
         assert!(slow.replicas().applied(SHARD) < Some(commit));
-        world.disk(4).set_file_bytes_max(None);
+        world.disk(zones).set_file_bytes_max(None);
         cluster.wait_until("it has caught up", || slow.replicas().applied(SHARD) >= Some(commit)).await;
     });
 }
