@@ -649,3 +649,14 @@ The comparison no longer excuses a refusal for `@direction` or for a keyword in 
 
 `nor_is_it_if_entries_are_noted_with_their_commit` and `one_record_notes_entries_and_their_commit_and_then_damage_to_them_shows` went with [the way of writing that they tested](bugs/fed-before-it-was-noted.md).
 The first one's assertion that a power cut keeps every noted commit stays in `a_power_cut_that_leaves_the_note_intact_is_no_doubt`.
+
+## After a reader's check
+
+A reader who had written none of the changes above found four of them weaker. These are repaired:
+
+- The frozen member of `cells.rs` must be down at once if the query started again, as it had to be before.
+- One replica that does not merge is tested in three zones and in four, with each seed.
+- The log's storage test demands again that a power cut keeps every noted commit.
+- The generator of JSON-LD draws arrays of contexts in a term again, in the seeds that use no new feature. A null `@vocab` or `@language` is drawn only in the third of the seeds that do, where it used to be in all.
+
+The test of 155 loads no longer pins the limit of runs.
