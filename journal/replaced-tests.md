@@ -658,5 +658,4 @@ A reader who had written none of the changes above found four of them weaker. Th
 - One replica that does not merge is tested in three zones and in four, with each seed.
 - The log's storage test demands again that a power cut keeps every noted commit.
 - The generator of JSON-LD draws arrays of contexts in a term again, in the seeds that use no new feature. A null `@vocab` or `@language` is drawn only in the third of the seeds that do, where it used to be in all.
-
-The test of 155 loads no longer pins the limit of runs.
+- The test of 155 loads keeps two replicas from merging, by a limit on a file's size. A small node must make the same loads wait.

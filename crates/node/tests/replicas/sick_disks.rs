@@ -473,6 +473,11 @@ fn a_large_node_whose_merges_are_behind_takes_more_loads_than_they_aim_at() {
     check_whether_loads_wait(1152 << 20, 155, false, false);
 }
 
+#[test]
+fn a_small_node_does_not_take_that_many() {
+    check_whether_loads_wait(256 << 20, 155, false, true);
+}
+
 /// Leaves these of the last shard's replicas room to adopt a load, and none to merge two. One alone holds nobody up.
 fn keep_from_merging(world: &hexad_runtime::sim::World, nodes: &[u32]) {
     for disk in nodes.iter().map(|&node| world.disk(node)) {
@@ -490,13 +495,23 @@ fn check_whether_loads_wait(memory_bytes: usize, loads: u64, is_queried: bool, m
         for token in 0..loads {
             records.push(stage(&cluster, token, &[4, 5, 6]).await);
         }
-        // If two zones' disks stay full for longer, the log refuses loads.
-        keep_from_merging(world, if loads > 40 { &[4] } else { &[4, 5] });
+        if loads <= 40 {
+            keep_from_merging(world, &[4, 5]);
+        } else {
+            // If two zones' disks stayed full for this long, the log would refuse loads. So a merge's file is too large instead.
+            for disk in [4, 5].map(|node| world.disk(node)) {
+                let run_bytes = disk.contents().values().map(Vec::len).max().unwrap();
+                disk.set_file_bytes_max(Some(run_bytes * 3 / 2));
+            }
+        }
         let mut waits = 0;
         for record in records {
             while let LoadOutcome::Wait(_) = record.clone().answer(&cluster.node(2)).await.unwrap() {
                 waits += 1;
-                [4, 5].into_iter().for_each(|node| world.disk(node).set_capacity(None));
+                for disk in [4, 5].map(|node| world.disk(node)) {
+                    disk.set_capacity(None);
+                    disk.set_file_bytes_max(None);
+                }
                 sleep(SECOND).await;
             }
             sleep(3 * SECOND).await;
