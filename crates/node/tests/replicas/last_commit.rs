@@ -82,10 +82,17 @@ fn a_member_that_keeps_being_asked_has_noted_a_snapshot_before_it_shows_it() {
         };
         world.disk(4).slow_down(Some(SECOND / 30));
         for writes in 6..=45 {
-            node.expect_to_show_commits();
-            insert(&cluster, 1, "new", 1).await;
-            sleep(SECOND / 10).await;
-            node.log().read_commit().await.unwrap();
+            // The log has commits of its own, and no disk can have noted one that was made a moment ago.
+            for tries in 1.. {
+                assert!(tries <= 3, "at write {writes} the log keeps making commits");
+                node.expect_to_show_commits();
+                let written = cluster.insert(1, &[["<x:/s0", "<x:/new", "<x:/o"]]).await.unwrap();
+                sleep(SECOND / 10).await;
+                node.log().read_commit().await.unwrap();
+                if node.log().last_snapshot() == written {
+                    break;
+                }
+            }
             assert!(wait_for_disk().await.is_zero() || writes < 10, "at write {writes}");
         }
 
