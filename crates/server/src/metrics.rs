@@ -167,6 +167,12 @@ fn add_node(page: &mut Page, server: &Server) {
         server.node.stalled_shard_counts(),
     );
 
+    page.fractional_gauges(
+        "hexad_replica_demand_cores",
+        "Its recent work for queries.",
+        "shard",
+        status.replicas.iter().map(|it| (it.shard.to_string(), f64::from(it.demand.recent) / 1e6)),
+    );
     let mut each_replica = |name, help, value: &dyn Fn(&hexad_node::ReplicaStatus) -> u64| {
         page.gauges(name, help, "shard", status.replicas.iter().map(|it| (it.shard.to_string(), value(it))));
     };
@@ -182,11 +188,6 @@ fn add_node(page: &mut Page, server: &Server) {
     each_replica("hexad_replica_durable_commit", "The last commit that it has synced.", &|it| {
         server.node.number_of(it.durable).0
     });
-    each_replica(
-        "hexad_replica_demand_microseconds",
-        "Its recent work for queries, in each second.",
-        &|it| it.demand.recent.into(),
-    );
     each_replica("hexad_replica_disk_bytes", "The size of its files.", &|it| it.disk_bytes);
     let runs = server.node.replicas().longest_list() as u64;
     page.gauge(
@@ -288,10 +289,23 @@ impl Page {
         label: &str,
         values: impl IntoIterator<Item = (String, u64)>,
     ) {
+        self.fractional_gauges(
+            name,
+            help,
+            label,
+            values.into_iter().map(|(labelled, value)| (labelled, value as f64)),
+        );
+    }
+
+    fn fractional_gauges(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        values: impl IntoIterator<Item = (String, f64)>,
+    ) {
         let gauges = GaugeVec::new(Opts::new(name, help), &[label]).expect(WELL_FORMED);
-        values
-            .into_iter()
-            .for_each(|(labelled, value)| gauges.with_label_values(&[labelled]).set(value as f64));
+        values.into_iter().for_each(|(labelled, value)| gauges.with_label_values(&[labelled]).set(value));
         self.0.extend(gauges.collect());
     }
 
