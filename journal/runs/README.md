@@ -35,3 +35,4 @@ Give a new run a file of its own, and a line here.
 - [Fresh seeds for the simulated tests of the log and the node](fresh-seeds.md)
 - [The raw reports and plots](results)
 - [What the closed rules cost](cost-of-the-closed-rules.md), and [how many sound requests they refuse](needless-refusals.md)
+- [The recorded check of datagrams, extra replicas and star files](recorded-check-of-datagrams-and-extras.md)
