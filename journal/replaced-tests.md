@@ -658,9 +658,15 @@ A reader who had written none of the changes above found four of them weaker. Th
 - One replica that does not merge is tested in three zones and in four, with each seed.
 - The log's storage test demands again that a power cut keeps every noted commit.
 - The generator of JSON-LD draws arrays of contexts in a term again, in the seeds that use no new feature. A null `@vocab` or `@language` is drawn only in the third of the seeds that do, where it used to be in all.
+  It is still weaker: no seed draws an inner or remote `@base`, a term's relative `@vocab`, or a term that redefines itself. The W3C's suite is now the only check of those.
 - The test of 155 loads keeps two replicas from merging, by a limit on a file's size. A small node must make the same loads wait.
 
 ## A snapshot that is noted ahead
 
 `a_member_that_keeps_being_asked_has_noted_a_snapshot_before_it_shows_it` writes, waits 100 ms, reads, and demands no wait for a disk that takes 33 ms. Since reports became rarer, seeds 1 and 5 failed at their 30th write:
-the log made two commits of its own in those 100 ms, the last under 33 ms before the read. No node can have noted that. A round whose snapshot is not its own write is now repeated, twice at most, so all 36 rounds still demand no wait.
+the log made two commits of its own in those 100 ms, the last under 33 ms before the read. No node can have noted that. A round whose snapshot is not its own write must need no wait 100 ms later, and is repeated, twice at most, so all 36 rounds still demand no wait.
+
+## A whole cluster, with extra replicas
+
+The simulation called a cluster whole once every listed replica was serving. An extra replica is never that, and by design stays for ten minutes after it was last needed.
+Seed 15 of the purges and seed 13 of the operator ended with extras that were built and current, and so never settled. Now every listed replica must be one that queries may read. An extra that is still being built fails the test as before.

@@ -33,9 +33,9 @@ const CHAIN: &str = "<x:encodes> ?p1 . ?p1 <x:interacts> ?p2 . ?c <x:targets> ?p
 
 async fn loaded(world: &World) -> TestCluster {
     let mut config = TestConfig::new(NODES);
-    config.settings.carry_wide_stages = true;
     config.memory_bytes = 3 << 30;
     config.settings = hexad_node::Settings {
+        carry_wide_stages: true,
         hub_entries_min: Some(3_000),
         founding_delay: Duration::ZERO,
         ..Default::default()

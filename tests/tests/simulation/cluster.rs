@@ -260,8 +260,7 @@ impl Cluster {
                 .placement
                 .shards()
                 .iter()
-                .flat_map(|shard| &shard.replicas)
-                .all(|replica| replica.serving)
+                .all(|shard| layout.placement.readable(shard).count() == shard.replicas.len())
     }
 
     /// Whether no request has left a task or a reservation behind.

@@ -92,6 +92,9 @@ fn a_member_that_keeps_being_asked_has_noted_a_snapshot_before_it_shows_it() {
                 if node.log().last_snapshot() == written {
                     break;
                 }
+                assert!(node.log().last_snapshot() > written);
+                sleep(SECOND / 10).await;
+                assert!(wait_for_disk().await.is_zero() || writes < 10, "after write {writes}");
             }
             assert!(wait_for_disk().await.is_zero() || writes < 10, "at write {writes}");
         }
