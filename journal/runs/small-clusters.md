@@ -79,3 +79,16 @@ The counts include the 600 commits that make and revoke the clients' tokens, for
 - A wrong guess: `may_be_lost` seemed to be behind the pings, but it runs only after a refusal.
 
 **What stands in the way** is the cost of a process for each shard: a feed, a look-up and a task each wake one. 1,000 queries/s would need about a fifth of today's messages, and so one process for a machine's shards, which is what 39 nodes are.
+
+## Six nodes, beside 7c73128f
+
+f6e1fb88 ran in turn with 7c73128f on one machine, with 30 million triples, new seeds and builds without LTO. The host was busy in all runs but the first, so the waits show little. No checked answer was wrong, of about 3,300 in each run.
+
+| ms, in the three runs | 7c73128f | f6e1fb88 |
+| --- | --- | --- |
+| the main job's p99 | 27, 31, 43 | 40, 36, 31 |
+| its writes' p99 | 37, 54, 63 | 59, 53, 51 |
+| CPU of a varied query | 1.88, 2.63, 2.07 | 2.21, 2.94, 2.34 |
+| of a short one | 0.92, 1.42, 1.44 | 1.56, 1.59, 1.10 |
+
+**A varied query cost 12 to 18% more in every pair,** and the main job kept 3.2 to 3.5 cores busy against 2.4 to 3.0. Six nodes were to get no slower. The cause is not traced.
