@@ -664,9 +664,14 @@ A reader who had written none of the changes above found four of them weaker. Th
 ## A snapshot that is noted ahead
 
 `a_member_that_keeps_being_asked_has_noted_a_snapshot_before_it_shows_it` writes, waits 100 ms, reads, and demands no wait for a disk that takes 33 ms. Since reports became rarer, seeds 1 and 5 failed at their 30th write:
-the log made two commits of its own in those 100 ms, the last under 33 ms before the read. No node can have noted that. A round whose snapshot is not its own write must need no wait 100 ms later, and is repeated, twice at most, so all 36 rounds still demand no wait.
+the log made two commits of its own in those 100 ms, the last under 33 ms before the read. No node can have noted that. A round whose snapshot is not its own write must need no wait 100 ms later, and is repeated, six times at most in the whole test, so all 36 rounds still demand no wait.
 
 ## A whole cluster, with extra replicas
 
 The simulation called a cluster whole once every listed replica was serving. An extra replica is never that, and by design stays for ten minutes after it was last needed.
 Seed 15 of the purges and seed 13 of the operator ended with extras that were built and current, and so never settled. Now every listed replica must be one that queries may read. An extra that is still being built fails the test as before.
+
+## Overruled entries before a purge
+
+In seed 289 of the purges, two of three voters restarted together, which is a cold start, and the old leader's last two entries were overruled. It kept them in `overruled/`, and [as documented](../crates/node/DAMAGE.md) refused every purge until an operator removed them.
+The test had no such operator. It now removes those files before its last purge, and still searches every file afterwards. Its check of acknowledged writes is unchanged, and passes for that seed.

@@ -256,11 +256,9 @@ impl Cluster {
         let Some(layout) = self.layout() else { return false };
         let is_ready = |node: Arc<Node>| node.is_ready() && node.log().layout().version == layout.version;
         layout.placement.members().iter().all(|member| self.node(member.id).is_ok_and(is_ready))
-            && layout
-                .placement
-                .shards()
-                .iter()
-                .all(|shard| layout.placement.readable(shard).count() == shard.replicas.len())
+            && layout.placement.shards().iter().all(|shard| {
+                shard.replicas.iter().all(|it| layout.placement.readable(shard).any(|node| node == it.node))
+            })
     }
 
     /// Whether no request has left a task or a reservation behind.

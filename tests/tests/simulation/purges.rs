@@ -259,6 +259,14 @@ async fn lay_ghosts(cluster: &Cluster) -> Result<(), String> {
     if haunted_files(cluster, &cluster.ids())?.is_empty() {
         return Err("the search finds nothing even before the purge".into());
     }
+    // After a cold start, entries that were never committed can hold a purge up. Its refusal says to remove them.
+    for node in cluster.running() {
+        let disk = &node.env().disk;
+        for name in disk.list("overruled").map_err(|it| it.to_string())? {
+            disk.remove(format!("overruled/{name}")).map_err(|it| it.to_string())?;
+            disk.sync_dir("overruled").map_err(|it| it.to_string())?;
+        }
+    }
     eventually(cluster, "begin a purge", async || begin(cluster).await).await?;
     let waits = RefCell::new(Ok(Vec::new()));
     let is_done = async || {

@@ -81,10 +81,10 @@ fn a_member_that_keeps_being_asked_has_noted_a_snapshot_before_it_shows_it() {
             began.elapsed()
         };
         world.disk(4).slow_down(Some(SECOND / 30));
+        let mut repeats = 0;
         for writes in 6..=45 {
             // The log has commits of its own, and no disk can have noted one that was made a moment ago.
-            for tries in 1.. {
-                assert!(tries <= 3, "at write {writes} the log keeps making commits");
+            loop {
                 node.expect_to_show_commits();
                 let written = cluster.insert(1, &[["<x:/s0", "<x:/new", "<x:/o"]]).await.unwrap();
                 sleep(SECOND / 10).await;
@@ -92,7 +92,11 @@ fn a_member_that_keeps_being_asked_has_noted_a_snapshot_before_it_shows_it() {
                 if node.log().last_snapshot() == written {
                     break;
                 }
-                assert!(node.log().last_snapshot() > written);
+                repeats += 1;
+                assert!(
+                    node.log().last_snapshot() > written && repeats <= 6,
+                    "{repeats} rounds were overtaken"
+                );
                 sleep(SECOND / 10).await;
                 assert!(wait_for_disk().await.is_zero() || writes < 10, "after write {writes}");
             }
