@@ -673,5 +673,5 @@ Seed 15 of the purges and seed 13 of the operator ended with extras that were bu
 
 ## Overruled entries before a purge
 
-In seed 289 of the purges, two of three voters restarted together, which is a cold start, and the old leader's last two entries were overruled. It kept them in `overruled/`, and [as documented](../crates/node/DAMAGE.md) refused every purge until an operator removed them.
-The test had no such operator. It now removes those files before its last purge, and still searches every file afterwards. Its check of acknowledged writes is unchanged, and passes for that seed.
+In seed 289 of the purges, two of three voters restarted together, which is a cold start, and the third's last two entries were overruled. It kept them in `overruled/`, and [as documented](../crates/node/DAMAGE.md) refused every purge until an operator removed them.
+The test had no such operator. It now demands that the purge names each such file, and that a cold start explains it. It then removes them, and still searches every file afterwards. Its check of acknowledged writes is unchanged, and passes for that seed.

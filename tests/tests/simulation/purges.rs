@@ -253,20 +253,34 @@ async fn begin(cluster: &Cluster) -> bool {
         .is_ok()
 }
 
+/// After a cold start, entries that were never committed can hold a purge up. Its refusal says to remove them.
+async fn remove_overruled(cluster: &Cluster) -> Result<(), String> {
+    for node in cluster.running() {
+        let disk = &node.env().disk;
+        for name in disk.list("overruled").map_err(|it| it.to_string())? {
+            let path = format!("overruled/{name}");
+            let numbers: Vec<u64> = name.split('-').filter_map(|it| it.parse().ok()).collect();
+            let committed = node.env().net.forks().with_history(|it| it.terms().term_at(numbers[0]));
+            if committed.is_some_and(|term| term.abs_diff(numbers[2]) <= 1 << 12) {
+                return Err(format!("{path} is kept after a mere election"));
+            }
+            let refusal = node.begin_purge(Instant::now() + TIMEOUT).await;
+            if !refusal.as_ref().is_err_and(|error| error.to_string().contains(&path)) {
+                return Err(format!("a purge does not name {path}: {refusal:?}"));
+            }
+            disk.remove(path).and_then(|()| disk.sync_dir("overruled")).map_err(|it| it.to_string())?;
+        }
+    }
+    Ok(())
+}
+
 /// Deletes them, purges, cuts the power, and searches every file of every member.
 async fn lay_ghosts(cluster: &Cluster) -> Result<(), String> {
     write(cluster, &format!("DELETE DATA {{ {} }}", all_quads())).await?;
     if haunted_files(cluster, &cluster.ids())?.is_empty() {
         return Err("the search finds nothing even before the purge".into());
     }
-    // After a cold start, entries that were never committed can hold a purge up. Its refusal says to remove them.
-    for node in cluster.running() {
-        let disk = &node.env().disk;
-        for name in disk.list("overruled").map_err(|it| it.to_string())? {
-            disk.remove(format!("overruled/{name}")).map_err(|it| it.to_string())?;
-            disk.sync_dir("overruled").map_err(|it| it.to_string())?;
-        }
-    }
+    remove_overruled(cluster).await?;
     eventually(cluster, "begin a purge", async || begin(cluster).await).await?;
     let waits = RefCell::new(Ok(Vec::new()));
     let is_done = async || {
