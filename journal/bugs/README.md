@@ -1,7 +1,7 @@
 # The state of each bug
 
 These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its cost and what it leaves open.
-[Known issues](../../docs/limits.md#known-issues) says which open ones have a test that is expected to fail. Most of those that have never been reproduced have none.
+[Known issues](../../docs/limits.md#known-issues) describes the open ones, and [this list](open.md) names their tests, which are expected to fail. Most of those that have never been reproduced have none.
 
 ## Ended since 7c73128f
 

@@ -32,6 +32,7 @@ Give a new run a file of its own, and a line here.
 - [A billion triples in one replica, and updates of 100 million](one-billion.md)
 - [Six nodes at 1096c3e](six-nodes-1096c3e.md), against bca937f, the first version and Virtuoso
 - [What a query costs](cost-of-a-query.md), against every target
+- [The figures against bca937f](against-bca937f.md), as the manual gave them before version 0.3.0
 - [Fresh seeds for the simulated tests of the log and the node](fresh-seeds.md)
 - [The raw reports and plots](results)
 - [What the closed rules cost](cost-of-the-closed-rules.md), and [how many sound requests they refuse](needless-refusals.md)
