@@ -59,3 +59,22 @@ was packed from a binary of 780f4d12 that was already built, so no compiling is 
 We wrote small files again with other line ends, trailing blanks, odd paths and the like: five syntaxes of RDF, a query, an update, the cluster's file, a token and `ca.pem`. None was misread.
 UTF-16 and Windows-1252 are refused as not UTF-8. Three refusals did not name their cause, and now do: a no-break space or a curly quotation mark in SPARQL was only an "unexpected character", and an empty
 file given to `hexad update` got advice about `Content-Length`. Two remain: an empty `ca.pem` gives a TLS error, and an empty token is called unknown.
+
+## The cut for 0.3.0
+
+With reasoning, tables, SHACL and the audit, the README and the pages had 201 KB, against a limit of 160. Moving text beside the code had only made the total grow, so this time most pages were written again.
+
+| part | before | after | what went |
+| --- | --- | --- | --- |
+| known issues | 20 KB | 12 KB | Issues with one cause and one remedy became one row. The links to their tests are now in [a list](bugs/open.md), so a fix that moves a test breaks no link. |
+| the promises | 18 KB | 14 KB | No promise. What went repeated the pages on running a cluster, and the table of input that looks whole joined the known issues. |
+| figures | 9 KB | 6 KB | [Ratios to bca937f](runs/against-bca937f.md), and internal targets. |
+| all the rest | 154 KB | 123 KB | Rules that a crate's guide already had, messages that explain themselves, and links from every other word of the architecture. |
+
+That makes 155 KB. The guides gained 2 KB, for a limited token's history and four rules of a recovery.
+
+The first draft had 150 KB. We then listed the old sentences of whose word triples under 42% were left, and compared the promises by reading. That brought back 4 KB. **Two short forms had been weaker than the old text:**
+one gave a keyed write a 504 after a cut of 20 s in place of 30, and one left out that a wait of 250 ms lasts only 10 s at a time. The list found neither, so read a contract's changes in full.
+
+Every flag, setting and metric that the pages name was sought in the binary's help or in the source. About thirty examples outside the tutorial were run on six nodes, with one stumble: those with `:Specimen` need a prefix that no page mentioned.
+The procedures for recovery and for several machines were reworded, and not run again by hand.
