@@ -28,16 +28,24 @@ all_cores() {
   renice --priority "${1:-0}" --pid $$ >/dev/null
 }
 
-# own_cores COUNT: waits until so many cores have no owner, or all if there are fewer, and keeps the step to them.
-# Steps get their cores in the order of .ci/steps.sh, so that the longest can go first.
+# own_cores COUNT: waits until no build runs, and then takes cores.
 own_cores() {
+  touch "$(place_in_queue)"
+  flock "$logs/builds.lock" true
+  sleep 1 # For the steps that needed the last build to join the queue.
+  take_cores "$1"
+}
+
+# Steps get their cores in the order of .ci/steps.sh, so that the longest can go first.
+place_in_queue() { echo "$logs/queue/$(all_steps | awk -v step="$current_step" '$0 == step { printf "%03d", NR }')"; }
+
+# take_cores COUNT: waits until so many cores have no owner, or all if there are fewer, and keeps the step to them.
+take_cores() {
   local all free=() core count place queue
   mapfile -t all < <(tr , '\n' <<<"$CI_CORES" | awk -F- '{ for (core = $1; core <= $NF; core++) print core }')
   count=$(($1 < ${#all[@]} ? $1 : ${#all[@]}))
-  place=$logs/queue/$(all_steps | awk -v step="$current_step" '$0 == step { printf "%03d", NR }')
+  place=$(place_in_queue)
   touch "$place"
-  flock "$logs/builds.lock" true
-  sleep 1 # For the steps that needed the last build to join the queue.
   until
     {
       flock 9

@@ -42,11 +42,17 @@ build_release() { # COMMIT NAME
 
 suite() { cargo test --quiet --workspace --test "$@"; }
 
-# One test at a time, since each has several threads.
+# Part of the README's test command, with the limit on open files that many machines have.
+ordinary_tests() { # FILTER
+  ulimit -Sn 1024
+  env --unset HEXAD_BINARY tests/run --filterset "$1"
+}
+
+# By default one test at a time, since each has several threads.
 simulate() { # SEEDS FILTER...
   needs test-build
   spare_cores
-  HEXAD_SEEDS=$1 suite simulation -- --test-threads 1 "${@:2}"
+  HEXAD_SEEDS=$1 suite simulation -- --test-threads "${TESTS_AT_ONCE:-1}" "${@:2}"
 }
 
 # The independent check, on real processes. The folder of a run that fails is kept.
@@ -86,7 +92,7 @@ step_packages() {
 
 step_test_build() {
   needs build-tools
-  all_cores
+  all_cores 4
   tests/run --no-run
 }
 
@@ -97,6 +103,7 @@ step_quick_build() {
   cargo run --quiet --profile quick -- --version # As the README begins.
 }
 
+# The longest chain of single threads, so the other builds give way to it.
 step_release_libraries() {
   needs build-tools
   all_cores
@@ -106,7 +113,7 @@ step_release_libraries() {
 # What is left is one long thread for each binary, which the tests need not wait for.
 step_release_build() {
   needs release-libraries
-  own_cores 2
+  take_cores 2
   cargo build --quiet --release
 }
 
@@ -150,25 +157,37 @@ step_planted_bugs() {
   tests/tests/simulation/plant-bugs.sh --patterns
 }
 
-# The README's test command, with the limit on open files that many machines have.
 step_tests() {
   needs test-build
   own_cores 16
-  ulimit -Sn 1024
-  env --unset HEXAD_BINARY tests/run
+  ordinary_tests 'not group(simulated)'
 }
 
 # Simulations, and other suites that only compute
 
+# The log, the store and the node. The binary `simulation` is left to the next steps, whose seeds include its default 0..24.
+step_simulated_layers() {
+  needs test-build
+  spare_cores
+  ordinary_tests 'group(simulated) and not binary(simulation)'
+}
+
+# Every test that the five steps below leave. Two run at once, so that no core waits for the last seeds of one.
 step_simulated_faults() {
-  HEXAD_THREADS=$(nproc) simulate 0..300 --skip an_operator --skip a_graph_is_replaced --skip copies --skip retiring_down \
-    --skip commit_as_loads --skip a_backup_by_files --skip default_history
+  TESTS_AT_ONCE=2 HEXAD_THREADS=$(((3 * $(nproc) + 3) / 4)) simulate 0..300 --skip an_operator --skip a_graph_is_replaced \
+    --skip copies --skip retiring_down --skip commit_as_loads --skip a_backup_by_files --skip default_history
 }
 step_simulated_bulk() { simulate 0..60 commit_as_loads a_backup_by_files default_history; }
 step_simulated_releases() { simulate 0..80 a_graph_is_replaced; }
 step_simulated_copies() { simulate 0..60 copies; }
 step_simulated_operator() { simulate 0..150 an_operator; }
-step_simulated_retiring() { simulate 0..20 retiring_down; }
+step_simulated_retiring() { simulate 0..24 retiring_down; }
+
+step_examples_in_comments() {
+  needs test-build
+  spare_cores
+  cargo test --quiet --workspace --doc
+}
 
 # Ten minutes of idempotency keys.
 step_simulated_keys() {
