@@ -47,7 +47,7 @@ The third row agrees with the real machines: without waves, direct calls gain no
 **The price** is that a chain's rows load its entry node, about 350 kB each way for the largest stage. The scenario `hops` lets 5% of the bytes of "evidence count" reach that node. It was not run again, but would miss that on 13 to 48 shards, or with bands.
 
 **So it is off by default,** as `carry_wide_stages`, and waves are on. [39 real machines](runs/small-clusters.md) ran with both: the median of "gene to trials" was 77 and 64 ms, against 75 with neither, which is within what machines differ.
-The full size should be run with it on and off. The differential tests run with it on.
+The full size should be run with it on and off. With `scramble_plans`, half of all attempts run with it on, so the fuzzers and the simulation cover both.
 
 ## What did not help
 

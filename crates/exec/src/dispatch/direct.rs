@@ -63,7 +63,9 @@ pub(super) fn make_room(
     // The last rows come here by any way, so their size is no reason to take a longer one.
     let passing_bytes = if output.is_for_entry() { 0.0 } else { expected_bytes };
     let (bytes, worker) = (passing_bytes.max(carried_bytes as f64), &context.worker);
-    let may_carry = worker.budget.limits.carry_wide_stages && context.header.cells.have_heads();
+    // With scrambled plans, half of all attempts run as if the setting were on. The nonce's low bits choose shards.
+    let is_drawn = worker.budget.limits.scramble_plans && context.header.id.nonce > u64::MAX / 2;
+    let may_carry = (worker.budget.limits.carry_wide_stages || is_drawn) && context.header.cells.have_heads();
     if may_carry && ROOM_TIMES * bytes > worker.tuned(RETURNED_BYTES_MAX) {
         let most = ROOM_BYTES_MAX.min(worker.env.memory.limit(Pool::Query) / ROOM_PARTS) as f64;
         let copies = if let Route::To(shards) = &output.route { shards.len() as f64 } else { 1.0 };
