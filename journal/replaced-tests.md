@@ -675,3 +675,16 @@ Seed 15 of the purges and seed 13 of the operator ended with extras that were bu
 
 In seed 289 of the purges, two of three voters restarted together, which is a cold start, and the third's last two entries were overruled. It kept them in `overruled/`, and [as documented](../crates/node/DAMAGE.md) refused every purge until an operator removed them.
 The test had no such operator. It now demands that the purge names each such file, and that a cold start explains it. It then removes them, and still searches every file afterwards. Its check of acknowledged writes is unchanged, and passes for that seed.
+
+## The last repairs, read by somebody who did not write them
+
+Each was compared with the test as it stood before any of its repairs. The log's and the planner's code were read beside them.
+
+| commit | test | verdict |
+| --- | --- | --- |
+| 7b498d90, 7b2b833e | simulation: `is_whole` | As strict as the design allows. A replica that is being built, extra or not, still fails it, and the leader takes `is_ready` from each review's reports. It cannot see an extra that never goes, since one stays for ten minutes and the test waits 90 s. `a_popular_key_is_spread_over_extras_which_go_when_nobody_asks` demands that. |
+| 6a84b3de to 7b2b833e | replicas: `a_member_that_keeps_being_asked_…` | **Weaker in one way, and made good.** The cap of six repeats in all had replaced that of two for a round, so six in a row passed. Both now hold. A round that the log overtakes gets 200 ms where the first test gave 100, which no node could meet. All 36 rounds are still judged at 100 ms. |
+| 7b2b833e, 3a4bbd0e | simulation: `remove_overruled` | **Weaker in one way, and made good.** If the node knew no term for the commit, the file passed as explained. The product keeps a file in just that case, so the judge shared its blind spot. That now fails. The judge still takes a gap in the terms for a cold start, and does not look at the faults. |
+
+Only seed 289 of the purges showed that such a file holds a purge up, and any change of timing could redraw it. `overruled_entries_hold_a_purge_up_until_they_are_removed` now demands it of every node.
+It plants the file. Two tries to make a cold start leave one, by cutting the leader off amid writes while the other voters restart, gave none in 99 rounds.

@@ -261,14 +261,15 @@ async fn remove_overruled(cluster: &Cluster) -> Result<(), String> {
             let path = format!("overruled/{name}");
             let numbers: Vec<u64> = name.split('-').filter_map(|it| it.parse().ok()).collect();
             let committed = node.env().net.forks().with_history(|it| it.terms().term_at(numbers[0]));
-            if committed.is_some_and(|term| term.abs_diff(numbers[2]) <= 1 << 12) {
-                return Err(format!("{path} is kept after a mere election"));
+            if committed.is_none_or(|term| term.abs_diff(numbers[2]) <= 1 << 12) {
+                return Err(format!("no cold start explains {path}: that commit has the term {committed:?}"));
             }
             let refusal = node.begin_purge(Instant::now() + TIMEOUT).await;
             if !refusal.as_ref().is_err_and(|error| error.to_string().contains(&path)) {
                 return Err(format!("a purge does not name {path}: {refusal:?}"));
             }
             disk.remove(path).and_then(|()| disk.sync_dir("overruled")).map_err(|it| it.to_string())?;
+            cluster.count("files of overruled entries", 1);
         }
     }
     Ok(())

@@ -84,7 +84,8 @@ fn a_member_that_keeps_being_asked_has_noted_a_snapshot_before_it_shows_it() {
         let mut repeats = 0;
         for writes in 6..=45 {
             // The log has commits of its own, and no disk can have noted one that was made a moment ago.
-            loop {
+            for tries in 1.. {
+                assert!(tries <= 3, "at write {writes} the log keeps making commits");
                 node.expect_to_show_commits();
                 let written = cluster.insert(1, &[["<x:/s0", "<x:/new", "<x:/o"]]).await.unwrap();
                 sleep(SECOND / 10).await;

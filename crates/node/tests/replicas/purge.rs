@@ -178,3 +178,20 @@ fn a_plain_write_looks_its_terms_up_again() {
     let check = async |node: &Arc<Node>, _| assert_eq!(count_rows(node, GHOSTS).await, 1);
     stall_everywhere(None, async |node, _| update(node, &text).await.unwrap(), check);
 }
+
+/// Few seeds of the simulation leave such a file. The log's own tests say when one is written.
+#[test]
+fn overruled_entries_hold_a_purge_up_until_they_are_removed() {
+    sim::run(0, async |world| {
+        let cluster = TestCluster::start(&world, 3).await;
+        let (disk, path) = (cluster.node(3).env().disk.clone(), "overruled/8-10-of-term-2");
+        disk.create_dir("overruled").unwrap();
+        disk.write_atomically(path, b"ghost").unwrap();
+        for node in cluster.running() {
+            let refusal = node.begin_purge(deadline()).await.unwrap_err().to_string();
+            assert!(refusal.contains(&format!("{path} on node 3")), "{refusal}");
+        }
+        disk.remove(path).unwrap();
+        cluster.node(1).begin_purge(deadline()).await.unwrap();
+    });
+}
