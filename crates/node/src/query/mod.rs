@@ -280,7 +280,8 @@ impl Node {
         };
         let (me, zone) = (self.env().node, &self.config().me.zone);
         let new_router = || {
-            let router = Router::new(self.peers(), me, zone, estimate.main_class, request.id);
+            let router = Router::new(self.peers(), me, zone, estimate.main_class, request.id)
+                .with_extras(request.restartable);
             router.sparing(self.log().leader(), &known_layout.placement, self.env().cpu.cores())
         };
         let router = new_router();

@@ -6,6 +6,7 @@
 //! to open, each stage in another copy may wait for one, so a replica that is only late is not left.
 //!
 //! Where the copy has [extra replicas](hexad_model::Extra) of a busy shard, each query draws one by their shares.
+//! A query that cannot start again uses none, since an extra may be deleted before the query ends.
 //!
 //! In a large cluster of small machines, it also goes round the leader of the commit log, for which every query waits.
 //!
@@ -46,6 +47,7 @@ pub(super) struct Router<'a> {
     lot: u64,
     /// It is used only if the other replicas of its shard are in trouble.
     spared: Option<NodeId>,
+    may_use_extras: bool,
     /// The nodes that have failed or stalled this query, the most recent last.
     failures: Vec<Failure>,
 }
@@ -105,7 +107,11 @@ struct ReplicaRank {
 
 impl<'a> Router<'a> {
     pub fn new(peers: &'a Peers, me: NodeId, own_zone: &'a str, class: Class, lot: u64) -> Self {
-        Self { peers, me, own_zone, class, lot, spared: None, failures: Vec::new() }
+        Self { peers, me, own_zone, class, lot, spared: None, may_use_extras: true, failures: Vec::new() }
+    }
+
+    pub fn with_extras(self, may_use_extras: bool) -> Self {
+        Self { may_use_extras, ..self }
     }
 
     /// Keeps work off the `leader`, if it needs that. It is taken to have as many `cores` as this node.
@@ -156,10 +162,12 @@ impl<'a> Router<'a> {
                     && placement.copy_of(node) == Some(copy)
                     && copy.0 == self.own_zone
             };
-            let drawn = self.draw_extra(placement, shard, copy);
+            let is_allowed = |&node: &NodeId| self.may_use_extras || !placement.is_extra(shard.id, node);
+            let drawn = self.draw_extra(placement, shard, copy).filter(is_allowed);
             let plainly_best = drawn.into_iter().chain(shard.serving()).find(is_plainly_best);
             plainly_best.or_else(|| {
-                drawn.into_iter().chain(placement.readable(shard)).min_by_key(|&it| rank(it, copy))
+                let readable = placement.readable(shard).filter(is_allowed);
+                drawn.into_iter().chain(readable).min_by_key(|&it| rank(it, copy))
             })
         };
 
@@ -413,6 +421,22 @@ mod tests {
             peers.blame(1);
             let routes = (0..16).map(|lot| router(&peers, lot).choose(&placement).unwrap().replicas);
             assert_eq!(BTreeSet::from_iter(routes), [vec![2, 4, 7], vec![3, 4, 7]].into());
+        });
+    }
+
+    #[test]
+    fn a_query_that_may_not_use_extras_goes_round_a_lost_replica_without_them() {
+        sim::run(1, async |world| {
+            let (mut placement, peers) = (placement(), start(&world, 7));
+            let shard = placement.shards()[0].id;
+            placement.extras.push(hexad_model::Extra { shard, node: 4, per_mille: 500, is_ready: true });
+            let first_replicas = |may_use_extras| -> BTreeSet<_> {
+                let router = |lot| router(&peers, lot).with_extras(may_use_extras);
+                (0..32).map(|lot| router(lot).choose(&placement).unwrap().replicas[0]).collect()
+            };
+            assert_eq!([first_replicas(true), first_replicas(false)], [[1, 4].into(), [1].into()]);
+            peers.blame(1);
+            assert_eq!([first_replicas(true), first_replicas(false)], [[4].into(), [2, 3].into()]);
         });
     }
 

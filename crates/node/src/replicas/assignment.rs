@@ -7,6 +7,9 @@
 //!
 //! No query can be reading a replica that has been given up if it is damaged, or if that is the first that this
 //! process hears of it. So it is never repaired; it goes as soon as the other conditions hold.
+//!
+//! An extra is read only by queries that can start again, and its room is soon needed for the next. So it waits for
+//! them only for one `demand_window`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -28,9 +31,10 @@ pub(super) async fn follow_placement(shared: Arc<Shared>) {
     // What the log knows at first may be the founding placement, or one from an old disk.
     confirmed_layout(&shared.log).await;
     let mut layouts = shared.log.watch_layout();
+    let mut layout = layouts.borrow().clone();
     loop {
-        let layout = layouts.borrow_and_update().clone();
-        assign(&shared, &layout);
+        let before = std::mem::replace(&mut layout, layouts.borrow_and_update().clone());
+        assign(&shared, &before.placement, &layout);
         let retired = retired(&shared);
         tokio::select! {
             biased;
@@ -61,13 +65,14 @@ fn roles(placement: &Placement, node: NodeId) -> BTreeMap<ShardId, Role> {
     roles
 }
 
-fn assign(shared: &Arc<Shared>, layout: &Layout) {
+fn assign(shared: &Arc<Shared>, before: &Placement, layout: &Layout) {
     let mut wanted = roles(&layout.placement, shared.env.node);
     let retire = |read_for| Role::Retired { at: layout.version, read_until: Instant::now() + read_for };
     for (shard, held) in shared.held.read().iter() {
         let role = match (wanted.remove(shard), held.replica.role()) {
             (Some(role), _) | (None, role @ Role::Retired { .. }) => role,
             (None, Role::Unconfirmed) => retire(Duration::ZERO),
+            (None, _) if before.is_extra(*shard, shared.env.node) => retire(shared.settings.demand_window),
             (None, _) => retire(shared.settings.query_time_max),
         };
         if held.replica.role() != role {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use hexad_model::Extra;
 use hexad_node::testing::{TestCluster, TestConfig, count_rows};
 use hexad_runtime::sim::{self, World};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const NODES: u32 = 15;
 
@@ -71,7 +71,9 @@ fn a_popular_key_is_spread_over_extras_which_go_when_nobody_asks() {
         .await;
         cluster.wait_until("the extras are taken back", || cluster.layout().placement == founding).await;
         let holds_one = || cluster.running().iter().all(|node| node.status().replicas.len() == 1);
+        let taken_back_at = Instant::now();
         cluster.wait_until("their files are deleted", holds_one).await;
+        assert!(taken_back_at.elapsed() < cluster.config.settings.query_time_max / 2);
     });
 }
 
