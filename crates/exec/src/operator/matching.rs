@@ -23,6 +23,8 @@ use crate::rows::{Batch, add, sorted_rows};
 const SUMMED_QUADS_PER_ROW: usize = 64;
 /// From so many keys on, it pays to count their values in place, if nothing else of their rows is read.
 const SUMMED_KEYS_MIN: f64 = 256.0;
+/// Entries that are only counted for their keys are read so many at a time, which the processor's cache holds.
+const COUNTED_ROWS_MAX: usize = 4_096;
 /// The rows of a key are copied this many at a time, which is one instruction.
 const STRIDE: usize = 4;
 
@@ -230,7 +232,9 @@ impl Sweep {
         if self.was_full {
             self.rows_max = site.batch_rows(self.rows_max * 8);
         }
-        self.rows_max = self.rows_max.min(rows_wanted);
+        let is_counting_keys = self.counts.as_ref().is_some_and(|counts| counts.len() > 1);
+        self.rows_max =
+            self.rows_max.min(if is_counting_keys { rows_wanted.min(COUNTED_ROWS_MAX) } else { rows_wanted });
         loop {
             let Some(scan) = self.scans.last_mut() else { return Ok(false) };
             if scan.next(matches, self.rows_max)? {

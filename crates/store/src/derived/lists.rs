@@ -106,8 +106,21 @@ impl Lists {
             has_strays |= !is_own;
             prefetch(words.as_ptr().wrapping_add((*bit / 32) as usize), 1);
         }
+        let (bits, before, starts) = (&bits[..keys.len()], hits.len(), &self.starts[..]);
+        let hit = |key, start, end| Hit { key, start, end, block: 0, may_continue: false };
+        if let Some(numbers) = self.neighbours(bits) {
+            if starts.is_empty() {
+                hits.extend(
+                    numbers.map(|number| number as u32).zip(first..).map(|(it, key)| hit(key, it, it + 1)),
+                );
+            } else {
+                let bounds = starts[numbers.start..=numbers.end].windows(2);
+                hits.extend(bounds.enumerate().map(|(index, it)| hit(first + index as u32, it[0], it[1])));
+            }
+            return;
+        }
         let (mut positions, mut numbers, mut earlier_bits, mut len) = ([0; N], [0; N], [0; N], 0);
-        for (position, bit) in (first..).zip(&bits[..keys.len()]) {
+        for (position, bit) in (first..).zip(bits) {
             let (word, mask) = (words[(bit / 32) as usize], 1u32 << (bit % 32));
             (positions[len % N], numbers[len % N]) = (position, word.rank);
             earlier_bits[len % N] = word.bits & (mask - 1);
@@ -117,8 +130,6 @@ impl Lists {
         let numbers = &mut numbers[..len];
         numbers.iter_mut().zip(&earlier_bits).for_each(|(number, bits)| *number += bits.count_ones());
 
-        let (before, starts) = (hits.len(), &self.starts[..]);
-        let hit = |key, start, end| Hit { key, start, end, block: 0, may_continue: false };
         let found = positions.iter().zip(&*numbers).map(|(key, number)| (*key, *number));
         if starts.is_empty() {
             hits.extend(found.map(|(key, number)| hit(key, number, number + 1)));
@@ -128,9 +139,11 @@ impl Lists {
         let (values, width) =
             with_codes!(&self.values, |codes, _decode| (codes.as_ptr().cast::<u8>(), size_of_val(&codes[0])));
         if bits[keys.len() - 1].wrapping_sub(bits[0]) >= SPARSE_GAP_MIN * keys.len() as u64 {
+            let stride =
+                stride_for(&hits[before..], hits[before..].iter().map(|it| it.entries().len()).sum());
             for hit in &hits[before..] {
-                // Its first and last line, without a loop whose end could not be predicted.
-                let last = (hit.entries().len() * width).min(CACHE_LINE_BYTES + 1) - 1;
+                // The first and last line that its strides read, without a loop whose end could not be predicted.
+                let last = (hit.entries().len().max(stride) * width).min(CACHE_LINE_BYTES + 1) - 1;
                 let start = values.wrapping_add(hit.start as usize * width);
                 [start, start.wrapping_add(last)].into_iter().for_each(|byte| prefetch(byte, 1));
             }
@@ -143,6 +156,18 @@ impl Lists {
             }
             hits[before..].sort_unstable_by_key(|hit| hit.key);
         }
+    }
+
+    /// The numbers of the keys at these rising `bits`, if all are keys and no other lies among them. So it is in a join of
+    /// two predicates that the same things have.
+    #[inline]
+    fn neighbours(&self, bits: &[u64]) -> Option<Range<usize>> {
+        let word = |bit: u64| self.words[(bit / 32) as usize];
+        let number =
+            |bit| (word(bit).rank + (word(bit).bits & ((1 << (bit % 32)) - 1)).count_ones()) as usize;
+        let numbers = number(bits[0])..number(bits[bits.len() - 1]) + 1;
+        (numbers.len() == bits.len() && bits.iter().all(|&bit| word(bit).bits >> (bit % 32) & 1 == 1))
+            .then_some(numbers)
     }
 
     /// The value of each code. Empty if the values are too many to have codes.
@@ -163,7 +188,9 @@ impl Lists {
             // Hits adjoin in a join of two large predicates.
             for hits in hits.chunk_by(|a, b| a.end == b.start) {
                 let entries = hits[0].start as usize..hits[hits.len() - 1].end as usize;
-                codes[entries].iter().for_each(|code| counts[(*code).into()] += 1);
+                let (lots, rest) = codes[entries].as_chunks::<8>();
+                lots.iter().for_each(|lot| lot.iter().for_each(|code| counts[(*code).into()] += 1));
+                rest.iter().for_each(|code| counts[(*code).into()] += 1);
             }
         }
         let is_column = self.starts.is_empty() && self.strays.is_empty();
@@ -195,43 +222,75 @@ impl Lists {
 
     /// Appends the rows of some `hits`, which have so many `entries` together.
     pub fn read(&self, hits: &[Hit], entries: usize, matches: &mut Matches) {
-        with_codes!(&self.values, |codes, decode| match entries.div_ceil(hits.len().max(1)) {
-            ..=2 => read_in_strides::<2, _>(codes, decode, hits, entries, matches),
-            3..=6 => read_in_strides::<8, _>(codes, decode, hits, entries, matches),
-            _ => read_in_strides::<STRIDE_MAX, _>(codes, decode, hits, entries, matches),
-        });
-        matches.columns[3].resize(matches.key.len(), self.graph);
+        let Matches { key: keys, columns: [_, _, values, graphs], .. } = matches;
+        match hits {
+            [first, .., last] if hits.windows(2).all(|pair| pair[0].end == pair[1].start) => {
+                self.extend(first.start as usize..last.end as usize, values);
+            }
+            _ => with_codes!(&self.values, |codes, decode| {
+                let from = |hit: &Hit, done: usize| &codes[hit.start as usize + done..];
+                match stride_for(hits, entries) {
+                    1 => in_strides::<1, _>(hits, entries, values, |hit, done| {
+                        decoded(from(hit, done), decode)
+                    }),
+                    4 => in_strides::<4, _>(hits, entries, values, |hit, done| {
+                        decoded(from(hit, done), decode)
+                    }),
+                    8 => in_strides::<8, _>(hits, entries, values, |hit, done| {
+                        decoded(from(hit, done), decode)
+                    }),
+                    _ => in_strides::<STRIDE_MAX, _>(hits, entries, values, |hit, done| {
+                        decoded(from(hit, done), decode)
+                    }),
+                }
+            }),
+        }
+        match stride_for(hits, entries) {
+            1 => keys.extend(hits.iter().map(|hit| hit.key)),
+            _ => in_strides::<STRIDE_MAX, _>(hits, entries, keys, |hit, _| [hit.key; STRIDE_MAX]),
+        }
+        graphs.resize(keys.len(), self.graph);
     }
 }
 
+/// How many values are best copied at a time for some `hits`, which have so many `entries` together.
+#[inline]
+fn stride_for(hits: &[Hit], entries: usize) -> usize {
+    match entries.div_ceil(hits.len().max(1)) {
+        ..=1 => 1,
+        2 => 4,
+        3..=6 => 8,
+        _ => STRIDE_MAX,
+    }
+}
+
+#[inline(always)]
+fn decoded<const STRIDE: usize, T: Copy>(codes: &[T], decode: impl Fn(T) -> Id) -> [Id; STRIDE] {
+    codes.first_chunk().expect("spare values follow the last").map(decode)
+}
+
+/// Appends an item for each entry of the `hits`. `stride` gives a hit's next ones, after so many.
+///
 /// It copies more than a short list has, which spares a loop whose end could not be predicted.
 #[inline(always)]
-fn read_in_strides<const STRIDE: usize, T: Copy>(
-    codes: &[T],
-    decode: impl Fn(T) -> Id,
+fn in_strides<const STRIDE: usize, T: Copy + Default>(
     hits: &[Hit],
     entries: usize,
-    Matches { key: keys, columns: [_, _, values, _], .. }: &mut Matches,
+    out: &mut Vec<T>,
+    stride: impl Fn(&Hit, usize) -> [T; STRIDE],
 ) {
-    let (mut row, end) = (keys.len(), keys.len() + entries);
-    keys.resize(end + STRIDE, 0);
-    values.resize(end + STRIDE, Id(0));
-    let (to_keys, to_values) = (&mut keys[..], &mut values[..]);
+    let (mut row, end) = (out.len(), out.len() + entries);
+    out.resize(end + STRIDE, T::default());
+    let to = &mut out[..];
     for hit in hits {
         let (len, mut done) = (hit.entries().len(), 0);
         while done < len {
-            let stride = &codes[hit.start as usize + done..][..STRIDE];
-            to_values[row + done..][..STRIDE]
-                .iter_mut()
-                .zip(stride)
-                .for_each(|(to, code)| *to = decode(*code));
-            to_keys[row + done..][..STRIDE].fill(hit.key);
+            to[row + done..][..STRIDE].copy_from_slice(&stride(hit, done));
             done += STRIDE;
         }
         row += len;
     }
-    keys.truncate(end);
-    values.truncate(end);
+    out.truncate(end);
 }
 
 /// The lists that can stand in for the first runs of a scan.

@@ -163,6 +163,44 @@ fn structures_that_come_and_go_give_every_snapshot_exactly() {
     });
 }
 
+/// Among them are keys that adjoin in the lists, and keys that are as many as those but lack some of them.
+#[test]
+fn every_choice_of_neighbouring_keys_finds_its_own_values() {
+    sim::run(0, async |world| {
+        let env = world.start(1);
+        let cache = Cache::new(&env.memory).scrambling(true);
+        let store = ShardStore::open(&env, "shard", SHARD, &cache).unwrap();
+        let (numbers, mut changes, mut quads) = (26..37, ShardChanges::default(), Quads::default());
+        for number in (0..40).filter(|number| ![29, 33].contains(number)) {
+            for (predicate, values) in [(COLUMN, 1), (BYTES, 1 + number % 3), (SHORTS, 1 + number % 5 * 9)] {
+                let quad = |value| Quad {
+                    subject: own(number),
+                    predicate,
+                    object: own(50 * number + value),
+                    graph: GRAPH,
+                };
+                changes.inserts.extend((0..values).map(|value| (Side::Subject, quad(value))));
+            }
+        }
+        store.apply(1, &changes).unwrap();
+        store.flush().unwrap();
+        quads.apply(&changes);
+        let (snapshot, rows) = (store.snapshot(1).unwrap(), quads.sorted(Order::Pso));
+        for choice in 1..1 << numbers.clone().count() {
+            for predicate in [COLUMN, BYTES, SHORTS] {
+                let chosen = numbers.clone().filter(|number| choice >> (number - numbers.start) & 1 == 1);
+                let keys = Vec::from_iter(chosen.map(|number| [predicate, own(number), Id(0)]));
+                let expected = rows.iter().filter(|row| keys.contains(&[row[0], row[1], Id(0)]));
+                assert!(
+                    scan(&snapshot, Order::Pso, 2, &keys, 1_000).unwrap().iter().eq(expected),
+                    "{keys:?}"
+                );
+            }
+        }
+        assert_eq!(store.review_derived().unwrap(), 3);
+    });
+}
+
 const MEMBERS: u64 = 500_000;
 
 /// Each of the first `predicates` gives all members one of four values, in one run.
