@@ -68,7 +68,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [A fault that meets a backlog](backlog.md)
 - [One scheduler](scheduler.md), which replaced the remedies of the three lines above
 - [What every query pays](short-queries.md), and [a thinner shell](thin-shell.md): wakes, system calls and confirming snapshots
-- [One warm thread](one-warm-thread.md), and [running ahead of the snapshot](running-ahead.md)
+- [One warm thread](one-warm-thread.md), [one control thread](one-control-thread.md), and [running ahead of the snapshot](running-ahead.md)
 - [Fewer round trips](fewer-round-trips.md): tokens, guesses, counts and text, and [a slot for each IRI](iri-slots.md)
 - [Star files](star-files.md): text beside its subject; and [long answers](long-answers.md) across a network
 - [Operators as state machines](operators-as-state-machines.md), and [a cache of text](cache-of-text.md)

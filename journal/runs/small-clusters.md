@@ -94,4 +94,14 @@ f6e1fb88 ran in turn with 7c73128f on one machine, with 30 million triples, new 
 | CPU of a varied query | 1.88, 2.63, 2.07 | 2.21, 2.94, 2.34 |
 | of a short one | 0.92, 1.42, 1.44 | 1.56, 1.59, 1.10 |
 
-**A varied query cost 12 to 18% more in every pair,** and the main job kept 3.2 to 3.5 cores busy against 2.4 to 3.0. Six nodes were to get no slower. The cause is not traced.
+A varied query seemed to cost 12 to 18% more. **On an idle host that did not hold.** There 3a4bbd0e ran in the same way:
+
+| in the three runs | 7c73128f | 3a4bbd0e |
+| --- | --- | --- |
+| the main job's p99, ms | 24.6, 23.2, 23.7 | 23.4, 22.6, 22.7 |
+| its writes' p99 | 38.1, 39.1, 39.0 | 27.3, 24.7, 23.8 |
+| its busy cores | 2.4 | **2.8, 3.0, 2.8** |
+| CPU of a varied query, ms | 1.75, 1.77, 1.96 | 1.98, 1.90, 1.81 |
+| of a short one | 0.89, 0.87, 0.88 | **0.97, 0.96, 0.90** |
+
+The main job's further cores were [the writes' further rounds](../one-control-thread.md).

@@ -26,8 +26,9 @@ const NICENESS: i32 = 10;
 /// Threads that wait for the disk come and go, so that an idle node has only a handful. One outlasts the second
 /// between two checks of the disk, or each check would start a thread.
 const IDLE_THREAD_LIFE: Duration = Duration::from_millis(1_250);
-/// A node has one control thread for this many cores. They mostly sleep, except on the leader of a busy log.
-const CORES_PER_CONTROL_THREAD: usize = 4;
+/// A node has one control thread for this many cores. They mostly sleep, and a second one is woken in vain at most steps of a
+/// commit, which costs a tenth of the main job's CPU (journal/one-control-thread.md).
+const CORES_PER_CONTROL_THREAD: usize = 32;
 
 /// How many threads all the pools of this process have, including those that wait for the disk.
 static THREADS: AtomicUsize = AtomicUsize::new(0);
