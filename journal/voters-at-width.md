@@ -42,6 +42,25 @@ On 54 real processes with full cores, so many hedges fired that the voters had t
 No answer failed, or named a commit before an acknowledged one. In two of each six runs a relay was frozen for 4 s, and the longest query then took 167 ms.
 In the simulation a killed, frozen or cut-off relay costs at most 13, 25 and 31 ms. The planted bug `relay_the_last_round` is caught by the first seed, and so was a relay that answers from its last round only while it waits for the next.
 
+## Small clusters on slow networks
+
+On [39 machines](runs/small-clusters.md) at 9,000 queries/s the snapshot took 25 ms, where a round trip took about 7. That fits a node's slack of 3 or 4 ms, a trip to a voter, its slack, and its round.
+Up to 48 nodes the relays are voters, whose own rounds keep the leader busy. So at such a rate nearly every node shares, and pays the hop.
+
+**Such a node now spaces its own rounds instead,** by 200 µs for each member, if half of that gap is no longer than the hop would be. On 39 nodes that is from a round trip of 2.9 ms on. Every round still starts after its callers have called.
+
+These are 39 simulated nodes at 9,000 snapshots/s, with a slack of 3 ms, one seed each. **It has not run on real machines.**
+
+| | a message takes 2 ms: mean wait; p99 | 3 to 8 ms | there, messages a second: the busiest node's; all |
+| --- | --- | --- | --- |
+| through voters | 9.1; 12 | 12.1; 19 | 4,400; 27,200 |
+| spaced, without the slack | 6.8; 11 | 8.5; 15 | 4,900; 35,100 |
+| **spaced, and no sooner than the slack** | 6.7; 11 | 8.5; 14 | 4,700; 33,500 |
+
+So it saves three tenths of the wait, for 0.7 messages a query. Always spacing would slow a client that waits for each answer on a quick network, from under 2 ms to 8.
+
+Running ahead on a busy node was not built. With 80 commits a second, few guesses outlast a wait of 12 ms. A guess that is older than the confirmed commit may still hold every write acknowledged before its query, but only clocks could tell.
+
 ## What else the leader does
 
 Calls a second to or from the leader, from a temporary counter: 99 nodes with bands, the varied mix at 60/s, and 47,000 triples written a second.

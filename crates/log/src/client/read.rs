@@ -117,6 +117,7 @@ impl Shared {
     }
 
     pub(super) async fn read_commit_for_query(self: &Arc<Self>, slack: Duration) -> Result<ReadPoint> {
+        let slack = self.sharing.spaced_slack().unwrap_or_default().max(slack);
         let has_company =
             || self.reader.waiting[Lane::Queries as usize].next_round.lock().starts_at.is_some();
         if !slack.is_zero() || has_company() || self.reader.has_lone_round.swap(true, Ordering::Relaxed) {

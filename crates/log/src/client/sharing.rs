@@ -6,6 +6,7 @@
 //! leader's limit are told, so just enough nodes share to keep it there, whatever the rate of queries.
 //!
 //! In a small cluster the relays are the voters. In a large one they are ordinary nodes, so that no voter hears of every query.
+//! Where a small cluster's round trips are long, a node waits less if it *spaces* its own rounds, and so it does that instead.
 //!
 //! The rule is the same: the relay's round starts after the question has arrived, and so after the caller called. Times
 //! decide only who is asked and when, and never whether an answer is good.
@@ -35,6 +36,8 @@ const NODES_PER_RELAY: usize = 32;
 const SLACK: Duration = Duration::from_millis(1);
 /// All other relays together start at most one round in this time. That must be too few to make the leader busy.
 const GAP_PER_RELAY: Duration = Duration::from_micros(800);
+/// Nodes that space their rounds together start at most one in this time. That is as often as five voters do for others.
+const GAP_PER_NODE: Duration = Duration::from_micros(200);
 /// After up to twice this long a node asks the leader itself again, and hears whether it is still busy.
 const SHARING_TIME: Duration = Duration::from_secs(1);
 /// A relay that has let a node down is its last choice for this long.
@@ -72,11 +75,13 @@ pub(crate) struct Sharing {
     /// When this voter's present window began, and the probes that it has answered since.
     probes: Mutex<Option<(Instant, u32)>>,
     choice: Mutex<Option<Choice>>,
+    /// The least time between this node's own rounds for queries, and until when that holds.
+    spacing: Mutex<Option<(Duration, Instant)>>,
     /// When each relay last let this node down.
     distrusted: Mutex<BTreeMap<NodeId, Instant>>,
     /// The longest that this node has lately waited after asking a relay, and when.
     slowest_join: Mutex<Option<(Duration, Instant)>>,
-    /// When this relay's latest round for others started, or is to start.
+    /// When the latest round that was spaced, or was for others, started or is to start.
     round_at: Mutex<Option<Instant>>,
 }
 
@@ -100,6 +105,12 @@ impl Sharing {
         self.choice.lock().filter(|choice| Instant::now() < choice.until)
     }
 
+    /// How long a query waits for this node's next round, if those are spaced.
+    pub(super) fn spaced_slack(&self) -> Option<Duration> {
+        let spacing = self.spacing.lock().filter(|&(_, until)| Instant::now() < until);
+        spacing.map(|(gap, _)| self.slack(gap))
+    }
+
     fn slowest_join(&self) -> Duration {
         let recent = self.slowest_join.lock().filter(|(_, at)| at.elapsed() < SLOWEST_JOIN_LIFE);
         recent.map_or(Duration::ZERO, |(time, _)| time)
@@ -116,7 +127,7 @@ impl Sharing {
         self.distrusted.lock().insert(relay, Instant::now());
     }
 
-    /// The time until this relay's next round, if they are `gap` apart. One that comes after a quiet spell does not wait.
+    /// The time until this node's next round, if they are `gap` apart. One that comes after a quiet spell does not wait.
     fn slack(&self, gap: Duration) -> Duration {
         let (now, mut round_at) = (Instant::now(), self.round_at.lock());
         let next = round_at.map_or(now, |at| if at > now { at } else { now.max(at + gap) });
@@ -146,7 +157,15 @@ fn round_gap(placement: &Placement) -> Duration {
 pub(super) fn relieve(shared: &Shared, leader: NodeId, round_time: Duration) {
     let (me, random, layout) = (shared.env.node, &shared.env.random, shared.layouts.current());
     let (sharing, placement) = (&shared.sharing, &layout.placement);
-    if sharing.choice().is_some() || shared.layouts.voters().contains(&me) {
+    let is_spacing = sharing.spacing.lock().is_some_and(|(_, until)| Instant::now() < until);
+    if is_spacing || sharing.choice().is_some() || shared.layouts.voters().contains(&me) {
+        return;
+    }
+    let until = Instant::now() + random.duration(SHARING_TIME, 2 * SHARING_TIME);
+    let gap = GAP_PER_NODE * placement.members().len() as u32;
+    // A query waits for half a gap on average, or else for the relay's slack and a further round trip.
+    if !placement.is_large() && gap / 2 <= SLACK + round_time {
+        *sharing.spacing.lock() = Some((gap, until));
         return;
     }
     let (mut relays, mut distrusted) = (relays(placement), sharing.distrusted.lock());
@@ -159,7 +178,7 @@ pub(super) fn relieve(shared: &Shared, leader: NodeId, round_time: Duration) {
     *sharing.choice.lock() = relays.into_iter().min_by_key(cost).map(|relay| Choice {
         relay,
         hedge_after: round_gap(placement) + HEDGE_AFTER + 2 * round_time,
-        until: Instant::now() + random.duration(SHARING_TIME, 2 * SHARING_TIME),
+        until,
     });
 }
 

@@ -150,3 +150,26 @@ fn relayed_snapshots_hold_every_acknowledged_write_while_relays_and_leaders_free
         assert!(std::panic::catch_unwind(run).is_ok(), "seed {seed}: a check of the snapshots has failed");
     }
 }
+
+#[test]
+fn a_small_cluster_with_long_round_trips_spares_its_leader_without_a_second_one() {
+    const ONE_WAY: Duration = Duration::from_millis(3);
+    sim::run(1, async |world| {
+        world.set_delay(ONE_WAY, ONE_WAY);
+        let (cluster, readers) = (Cluster::start(world, 39, VOTERS).await, Vec::from_iter(VOTERS..39));
+        let acknowledged = Cell::new(0);
+        read(&cluster, &readers, 9_000, SECOND, &acknowledged).await;
+        let write = async {
+            for number in 0..30 {
+                let outcome = cluster.append(readers[0], Record::Write(insert(number))).await;
+                let Ok(Outcome::Committed { commit, .. }) = outcome else { panic!("{outcome:?}") };
+                acknowledged.set(commit);
+            }
+        };
+        let reads = read(&cluster, &readers, 9_000, 3 * SECOND, &acknowledged);
+        let ((), Reads { times, failures, received }) = tokio::join!(biased; write, reads);
+        let (median, to_leader) = (times[times.len() / 2], received[cluster.leader() as usize]);
+        println!("the median wait is {median:?}, and the leader gets {to_leader}");
+        assert!(failures == 0 && median < 10 * MILLISECOND && to_leader < 5_000);
+    });
+}
