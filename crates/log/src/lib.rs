@@ -49,11 +49,11 @@ pub use loads::{
 };
 pub use order::{OrderDate, OrderedName};
 pub use record::{
-    Additions, Authorship, IdempotencyKey, KeyState, Outcome, Provisos, PurgeStep, ReadPattern, ReadPoint,
-    Reads, Record, SeenGraph, ShardEvent, SizeBound, StagedChanges, Tick, TimelineChange, Trimmed, Witness,
-    Write,
+    Additions, Authorship, IdempotencyKey, Idle, KeyState, Outcome, Provisos, PurgeStep, ReadPattern,
+    ReadPoint, Reads, Record, SeenGraph, ShardEvent, SizeBound, StagedChanges, Tick, TimelineChange, Trimmed,
+    Witness, Write,
 };
-pub use sequencer::{ClearRoom, PatternIndex};
+pub use sequencer::{ClearRoom, PatternIndex, unstored};
 pub use state::{CommitNote, GraphsPage, Notes, StoreId};
 pub use storage::{LogFiles, is_log_gone};
 pub use voter::refuse_oversized_entries;

@@ -107,6 +107,19 @@ pub enum Record {
     LargeWriteWith(Write, StagedChanges, Provisos),
     /// As [`Record::WithdrawSendings`], for a key that another request has used. It still holds when that use is forgotten.
     WithdrawReuses(IdempotencyKey),
+    /// A write of any size, some of whose removals would find nothing. It is always the innermost of the wrappers.
+    WithIdle(Idle, Box<Record>),
+}
+
+/// What the shards have said of a write's removals after a purge. The outcome is [`Outcome::StaleLookup`] unless it still holds.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Idle {
+    pub looked_at: Commit,
+    /// The positions of deletes whose quads no kept snapshot had. They get no tombstone. A large write has only these deletes.
+    pub deletes: Vec<u32>,
+    /// Graphs that were empty, and that the write only removes from. Its note does not list them, so no name needs an id for
+    /// the note's sake. `None` if the write has more graphs than a note lists.
+    pub graphs: Option<Vec<Id>>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -184,11 +197,23 @@ impl Record {
         if erased_at > 0 { Self::FoundSince(erased_at, Box::new(self)) } else { self }
     }
 
-    /// The record itself, and the last erasure that its sender knew of.
-    pub(crate) fn unwrapped(&self) -> (&Self, Commit) {
-        match self.without_warrant().without_author() {
-            Self::FoundSince(erased_at, record) => (record, *erased_at),
+    /// This write with what is known of its removals.
+    pub fn with_idle(self, idle: Option<Idle>) -> Self {
+        match idle {
+            Some(idle) => Self::WithIdle(idle, Box::new(self)),
+            None => self,
+        }
+    }
+
+    /// The record itself, the last erasure that its sender knew of, and its idle removals.
+    pub(crate) fn unwrapped(&self) -> (&Self, Commit, Option<&Idle>) {
+        let (record, erased_at) = match self.without_warrant().without_author() {
+            Self::FoundSince(erased_at, record) => (&**record, *erased_at),
             record => (record, 0),
+        };
+        match record {
+            Self::WithIdle(idle, record) => (record, erased_at, Some(idle)),
+            record => (record, erased_at, None),
         }
     }
 
@@ -208,6 +233,7 @@ impl Record {
             Self::Authored(_, inner)
             | Self::Revert(.., inner)
             | Self::FoundSince(_, inner)
+            | Self::WithIdle(_, inner)
             | Self::Warranted(_, inner) => Some(inner),
             _ => None,
         });
@@ -221,6 +247,7 @@ impl Record {
             Self::Upgrade { .. } => Format::FIRST,
             // It has the format of the record within.
             Self::Warranted(..) => Format::FIRST,
+            Self::WithIdle(..) => Format::V17,
             Self::Write(_)
             | Self::BoundedWrite(..)
             | Self::WriteBeside(..)
@@ -290,6 +317,7 @@ impl Record {
             Self::Authored(_, record)
             | Self::Revert(.., record)
             | Self::FoundSince(_, record)
+            | Self::WithIdle(_, record)
             | Self::Warranted(_, record) => record.key(),
             _ => None,
         }
@@ -305,6 +333,7 @@ impl Record {
             Self::Authored(_, record)
             | Self::Revert(.., record)
             | Self::FoundSince(_, record)
+            | Self::WithIdle(_, record)
             | Self::Warranted(_, record) => record.key_of_write_mut(),
             _ => None,
         }
@@ -377,6 +406,7 @@ impl Record {
                     let patterns = write.reads.as_ref().map_or(0, |reads| size_of_val(&*reads.patterns));
                     size_of_val(&*write.clears)
                         + patterns
+                        + size_of_val(&*write.deletes)
                         + named::size_bytes(changes)
                         + self.provisos().map_or(0, |it| size_of_val(&*it.absent))
                 }
@@ -393,6 +423,7 @@ impl Record {
                 Self::Authored(_, record)
                 | Self::Revert(.., record)
                 | Self::FoundSince(_, record)
+                | Self::WithIdle(_, record)
                 | Self::Warranted(_, record) => record.size_bytes() - FIXED_BYTES,
                 Self::Purge(PurgeStep::Erase { ids, .. }) => size_of_val(&**ids),
                 Self::ListGraphs { graphs, .. } => size_of_val(&**graphs),
@@ -451,7 +482,7 @@ pub struct Write {
 pub struct Provisos {
     /// As in [`Record::WriteBeside`].
     pub hidden: Option<Vec<Id>>,
-    /// The stable hashes of terms that had no id at [`Write::looked_up_at`]. It is a conflict if one has got one since.
+    /// The stable hashes of terms that had no id at [`Write::looked_up_at`]. The look-up is stale if one has got one since.
     pub absent: Vec<u64>,
 }
 
@@ -531,6 +562,15 @@ pub struct ReadPattern {
 }
 
 impl ReadPattern {
+    pub fn of_quad(quad: Quad) -> Self {
+        let [subject, predicate, object] = [quad.subject, quad.predicate, quad.object].map(Some);
+        Self { subject, predicate, object, graph: GraphTarget::One(quad.graph) }
+    }
+
+    pub fn of_graph(graph: GraphTarget) -> Self {
+        Self { subject: None, predicate: None, object: None, graph }
+    }
+
     pub fn map_ids(self, map: impl Fn(Id) -> Id) -> Self {
         let [subject, predicate, object] = [self.subject, self.predicate, self.object].map(|id| id.map(&map));
         Self { subject, predicate, object, graph: self.graph.map_ids(map) }

@@ -8,15 +8,14 @@ use std::sync::Arc;
 use hexad_model::{Commit, Id, Order, Quad, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::Snapshot;
 use crate::compaction::{Input, Merger, Sorted};
 use crate::entry::Entry;
 use crate::run::{IndexRun, Run};
-use crate::{Matches, Snapshot};
 
 const ORDER: Order = Order::Spo;
 /// A page takes some milliseconds, whether or not it finds anything.
 const PAGE_ENTRIES_MAX: usize = 512 << 10;
-const SCAN_ROWS: usize = 4096;
 
 /// A quad that only one of two snapshots has.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -175,18 +174,5 @@ fn find_candidates(
 
 /// For each candidate, whether the snapshot has its quad.
 fn holds(snapshot: &Snapshot, candidates: &[Candidate]) -> Result<Vec<bool>> {
-    let mut keys =
-        Vec::from_iter(candidates.iter().map(|&Candidate { columns: [a, b, c, _], .. }| [a, b, c].map(Id)));
-    keys.dedup();
-    let (keys, mut is_held) = (Arc::new(keys), vec![false; candidates.len()]);
-    let (mut scan, mut matches) = (snapshot.scan(ORDER, 3, keys.clone()), Matches::default());
-    while !keys.is_empty() && scan.next(&mut matches, SCAN_ROWS)? {
-        for (&key, graph) in matches.key.iter().zip(&matches.columns[3]) {
-            let [a, b, c] = keys[key as usize];
-            if let Ok(index) = candidates.binary_search_by_key(&[a.0, b.0, c.0, graph.0], |it| it.columns) {
-                is_held[index] = true;
-            }
-        }
-    }
-    Ok(is_held)
+    snapshot.holds(&Vec::from_iter(candidates.iter().map(|candidate| candidate.columns)))
 }

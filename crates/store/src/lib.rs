@@ -39,6 +39,7 @@ mod manifest;
 mod member_set;
 mod memtable;
 mod piece;
+mod presence;
 mod purge;
 mod refilter;
 mod repair;
@@ -74,6 +75,7 @@ pub use id_set::{IdPage, IdSet};
 pub use manifest::{Lineage, MANIFEST_FILE};
 pub use member_set::{Domain, MemberSet, Probe};
 pub use piece::{PIECE_BYTES_MAX, PIECE_BYTES_MIN, PIECES_SINCE};
+pub use presence::Presence;
 pub use refilter::Refilter;
 pub use repair::{
     Damage, DamagedStore, LoggedTerms, OrderingCopy, TermVisitor, Unreadable, for_each_term_in,

@@ -41,11 +41,13 @@ impl ChangeSort<'_> {
     /// Writes what the last step of each quad does to it, to the `files` for deletes or to those for inserts. Within a
     /// step, deletes come first. The `changes` may come in any order, and repeat. This blocks.
     ///
-    /// `visit` gets each change that is counted, with whether it is an insert, and whether it is its quad's last.
+    /// `visit` gets each change that is counted, with whether it is an insert, and whether it is its quad's last. A delete that
+    /// `is_left_out` is counted too, but not written.
     pub fn run<F: ExtractedFiles>(
         &self,
         changes: impl FnOnce(ChangeSink<'_>) -> Result<()>,
         files: &mut [F; 2],
+        is_left_out: impl Fn(&Quad) -> bool,
         mut visit: impl FnMut(Quad, bool, bool),
     ) -> Result<ChangeCounts> {
         let Self { disk, cache, scratch_dir, order, format, memory_bytes, piece_bytes } = *self;
@@ -68,7 +70,9 @@ impl ChangeSort<'_> {
             let is_last = previous.replace(entry.columns) != Some(entry.columns);
             if is_last {
                 let which = usize::from(is_insert);
-                runs[which].push(&mut files[which], Entry::new(entry.columns, 0, is_insert))?;
+                if is_insert || !is_left_out(&order.quad(entry.columns.map(Id))) {
+                    runs[which].push(&mut files[which], Entry::new(entry.columns, 0, is_insert))?;
+                }
                 was_deleted = false;
             }
             let is_counted = if is_insert { is_last } else { !std::mem::replace(&mut was_deleted, true) };

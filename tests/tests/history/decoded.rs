@@ -24,8 +24,10 @@ pub fn files_with(text: &str, files: &BTreeMap<impl AsRef<Path>, Vec<u8>>) -> Re
             let file = File::in_memory(bytes.clone(), memory.empty(Pool::Query));
             for_each_term_in(file, 0, &cache, &mut |_, _, term| has_it |= term.encoded().contains(text))?;
             if let Some(id) = id_of_number(text) {
-                let varint = Vec::from_iter((0..6).map(|it| (id.0 >> (7 * it)) as u8 | 0x80));
-                let spellings = [&id.0.to_be_bytes()[2..], &id.0.to_le_bytes()[..6], &varint];
+                let varint = |id: u64| Vec::from_iter((0..6).map(|it| (id >> (7 * it)) as u8 | 0x80));
+                // The log's entries have the tag at the bottom.
+                let [varint, packed] = [id.0, id.0.rotate_left(u64::BITS - Id::PAYLOAD_BITS)].map(varint);
+                let spellings = [&id.0.to_be_bytes()[2..], &id.0.to_le_bytes()[..6], &varint, &packed];
                 has_it |= bytes.windows(6).any(|it| spellings.contains(&it))
                     || has_entry_with(File::in_memory(bytes.clone(), memory.empty(Pool::Query)), id, &cache);
             }

@@ -2,6 +2,7 @@
 
 mod changes;
 mod decoded;
+mod idle_deletes;
 mod later_writes;
 mod limited;
 mod numbers;

@@ -6,7 +6,7 @@ use hexad_model::{BUCKETS, Bucket, Commit, Id};
 
 use super::{Draft, Sequencer, Verdict};
 use crate::loads::{LoadOutcome, LoadRecord, LoadStep};
-use crate::record::{Outcome, Provisos, StagedChanges, Write};
+use crate::record::{Idle, Outcome, Provisos, StagedChanges, Write};
 
 impl Sequencer {
     pub(super) fn large_write(
@@ -14,6 +14,7 @@ impl Sequencer {
         write: &Write,
         changes: &StagedChanges,
         Provisos { hidden, absent }: &Provisos,
+        idle: Option<&Idle>,
         draft: &mut Draft,
     ) -> Verdict {
         let StagedChanges { load, ref staged, additions, .. } = *changes;
@@ -22,6 +23,7 @@ impl Sequencer {
         if self.state.layout.loads.contains(&load)
             && let Err(refusal) = self
                 .check_absent(absent, write.looked_up_at)
+                .and_then(|()| idle.map_or(Ok(()), |idle| self.check_idle(write, idle, |id| id)))
                 .and_then(|()| self.check_reads(write, hidden.as_deref()))
         {
             if refusal == Outcome::Conflict
@@ -34,6 +36,13 @@ impl Sequencer {
         let step = LoadStep::CommitBounded { staged: staged.clone(), additions, bound: None };
         let outcome = self.enter_load(&LoadRecord::Step(load, step), &write.clears, draft)?;
         if outcome == Outcome::Load(LoadOutcome::Committed(draft.commit)) {
+            if let Some(idle) = idle {
+                // It is a write even if all its deletes were left out, or that would tell which terms have ids.
+                if !std::mem::replace(&mut draft.effect.is_write, true) {
+                    self.window.record_load(draft.commit, Vec::new(), draft.loaded_graphs());
+                }
+                draft.unlist(idle, |id| id);
+            }
             self.window.record_removals(draft.commit);
             self.claim.note_commit(write, time_ms);
         } else {
@@ -58,6 +67,9 @@ impl Sequencer {
         if looked_up_at < at_least {
             return Err(Outcome::StaleLookup { at_least });
         }
-        if hashes.iter().any(|&hash| self.terms.has_hash(hash)) { Err(Outcome::Conflict) } else { Ok(()) }
+        match hashes.iter().any(|&hash| self.terms.has_hash(hash)) {
+            true => Err(Outcome::StaleLookup { at_least: self.last }),
+            false => Ok(()),
+        }
     }
 }

@@ -9,6 +9,7 @@
 mod admission;
 mod claim;
 mod growth;
+mod idle;
 mod large_write;
 mod layout;
 mod load;
@@ -33,10 +34,11 @@ pub(crate) use self::recall::RECALLED_BYTES_MAX;
 use self::terms::RecentTerms;
 pub use self::window::PatternIndex;
 use self::window::Window;
+pub use self::write::unstored;
 use crate::config::Limits;
 use crate::entry::{Effect, encode_payload};
 use crate::loads::LoadRecord;
-use crate::record::{IdempotencyKey, KeyState, Outcome, Record, ShardEvent, Write};
+use crate::record::{IdempotencyKey, Idle, KeyState, Outcome, Record, ShardEvent, Write};
 use crate::state::{Key, KeyUse, State, WITHDRAWN, ZoneChange};
 
 pub(crate) struct Sequencer {
@@ -188,7 +190,7 @@ impl Sequencer {
     fn decide(
         &mut self,
         request: Key,
-        record: &Record,
+        (record, idle): (&Record, Option<&Idle>),
         provenance: Option<Provenance>,
         time_ms: u64,
     ) -> Result<Decision> {
@@ -208,7 +210,7 @@ impl Sequencer {
                 draft.effect.is_write = !is_idempotent(record);
                 let bound = if let Record::BoundedWrite(_, bound) = record { Some(*bound) } else { None };
                 let hidden = if let Record::WriteBeside(_, hidden) = record { Some(&**hidden) } else { None };
-                self.write(write, bound, hidden, &mut draft)
+                self.write(write, bound, hidden, idle, &mut draft)
             }
             Record::LargeWrite(write, changes) | Record::LargeWriteWith(write, changes, _) => {
                 match self.refusal_of_key(write, time_ms)? {
@@ -217,6 +219,7 @@ impl Sequencer {
                         write,
                         changes,
                         record.provisos().unwrap_or(&Default::default()),
+                        idle,
                         &mut draft,
                     ),
                 }
@@ -231,6 +234,7 @@ impl Sequencer {
             Record::Authored(..)
             | Record::Revert(..)
             | Record::FoundSince(..)
+            | Record::WithIdle(..)
             | Record::Warranted(..)
             | Record::ReadNotes => {
                 return Err(Error::Internal("this record has no entry of its own".into()));

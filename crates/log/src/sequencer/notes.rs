@@ -89,6 +89,7 @@ impl Sequencer {
             &Write { terms, looked_up_at: Commit::MAX, ..Write::default() },
             None,
             None,
+            None,
             draft,
         )? {
             Outcome::Committed { ids, .. } => Ok(ids[0]),

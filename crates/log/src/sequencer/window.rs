@@ -204,6 +204,16 @@ impl Window {
         })
     }
 
+    /// As [`Self::may_have_changed`], for inserts alone.
+    pub fn may_have_inserted(&self, snapshot: Commit, patterns: impl Iterator<Item = ReadPattern>) -> bool {
+        let Some(index) = self.index_if_exact(snapshot, patterns) else { return true };
+        !index.0.is_empty()
+            && self.since(snapshot).any(|written| {
+                written.loaded.iter().any(|&target| index.reads_graph(target))
+                    || written.inserts.iter().any(|&quad| index.matches(quad))
+            })
+    }
+
     /// The graphs for which [`Self::may_have_changed`] holds, if they are known.
     pub fn changed_graphs(
         &self,

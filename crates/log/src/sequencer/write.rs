@@ -3,11 +3,13 @@
 use hexad_model::{
     Commit, Error, GraphTarget, HubState, Id, Inline, OidcProvider, Quad, Result, ShardChanges, Side, TermRef,
 };
+use rustc_hash::FxHashSet;
 
+use super::idle::may_be_stored;
 use super::{Draft, Sequencer, Verdict};
 use crate::CommitNote;
 use crate::loads::LoadOutcome;
-use crate::record::{Outcome, ShardEvent, SizeBound, Write};
+use crate::record::{Idle, Outcome, ShardEvent, SizeBound, Write};
 
 /// Refuses what would otherwise end up in an index: a slot without a term, or a second id for a value.
 pub(super) fn check(write: &Write) -> Result<()> {
@@ -27,7 +29,7 @@ fn columns(quad: &Quad) -> [Id; 4] {
 }
 
 /// Stands for a term without an id. It is the same in every write, so that conflicts do not tell which terms are stored.
-fn unstored(term: TermRef<'_>) -> Id {
+pub fn unstored(term: TermRef<'_>) -> Id {
     Id::temporary(term.kind(), 0, term.stable_hash() & Id::nameless(term.kind()).counter())
 }
 
@@ -37,6 +39,7 @@ impl Sequencer {
         write: &Write,
         bound: Option<SizeBound>,
         hidden: Option<&[Id]>,
+        idle: Option<&Idle>,
         draft: &mut Draft,
     ) -> Verdict {
         let buckets = Vec::from_iter(write.terms.iter().map(|term| self.state.layout.bands.bucket(term)));
@@ -56,6 +59,7 @@ impl Sequencer {
             }
             _ => id,
         };
+        idle.map_or(Ok(()), |idle| self.check_idle(write, idle, resolve))?;
         if self.has_conflict(write, resolve) {
             self.check_conflicts_are_hidden(write, resolve, hidden.ok_or(Outcome::Conflict)?)?;
         }
@@ -74,7 +78,7 @@ impl Sequencer {
 
         let mut new_terms = Vec::new();
         let mut ids = Vec::with_capacity(known.len());
-        let needed = self.terms_to_store(write, draft.effect.note.as_ref().map(|note| &*note.author));
+        let needed = self.terms_to_store(write, idle, draft.effect.note.as_ref().map(|note| &*note.author));
         for (((term, known), bucket), is_needed) in write.terms.iter().zip(known).zip(buckets).zip(needed) {
             // Asked again, in case the write lists a term twice.
             ids.push(known.or_else(|| self.terms.get(term)).unwrap_or_else(|| {
@@ -99,8 +103,10 @@ impl Sequencer {
         let clears: Vec<_> = clears.iter().map(|target| target.map_ids(resolve)).collect();
 
         let layout = &self.state.layout;
-        let may_be_stored = |quad: &Quad| !columns(quad).iter().any(|id| id.is_temporary());
-        let tombstones = Vec::from_iter(deletes.iter().copied().filter(may_be_stored));
+        let left_out =
+            FxHashSet::from_iter(idle.iter().flat_map(|idle| &idle.deletes).map(|&it| it as usize));
+        let tombstones = deletes.iter().enumerate().filter(|(position, _)| !left_out.contains(position));
+        let tombstones = Vec::from_iter(tombstones.map(|(_, quad)| *quad).filter(may_be_stored));
         let mut slices =
             ShardChanges::split(&layout.placement, &layout.hubs, draft.commit, &tombstones, &inserts);
         for &(term, id) in &new_terms {
@@ -121,6 +127,7 @@ impl Sequencer {
         draft.note_graphs(
             deletes.iter().chain(&inserts).map(|quad| GraphTarget::One(quad.graph)).filter(has_name),
         );
+        idle.into_iter().for_each(|idle| draft.unlist(idle, resolve));
         self.growth.record_write(draft.commit, &clears, &inserts);
         self.window.record(draft.commit, clears, deletes, inserts);
         Ok(Outcome::Committed { commit: draft.commit, ids })
@@ -145,7 +152,7 @@ impl Sequencer {
 
     /// For each term of `write`, whether it gets an id if it is new. After a purge any new term may be an erased one, and
     /// a write that merely deletes or reads it must not bring it back.
-    fn terms_to_store(&self, write: &Write, author: Option<&str>) -> Vec<bool> {
+    fn terms_to_store(&self, write: &Write, idle: Option<&Idle>, author: Option<&str>) -> Vec<bool> {
         let Write { terms, key, clears, deletes, inserts, reads, seen_graph, looked_up_at: _ } = write;
         let layout = &self.state.layout;
         let only_asks_for_ids = (clears.is_empty() && deletes.is_empty() && inserts.is_empty())
@@ -160,7 +167,8 @@ impl Sequencer {
             || layout.access.as_ref().is_some_and(|policy| policy.oidc.is_some())
             // The layout lacks the policy that the cluster was founded with.
             || author.is_some_and(|name| name.starts_with(OidcProvider::NAME_PREFIX));
-        let listed = cleared.chain(deletes.iter().map(|quad| quad.graph)).filter(|_| hides_graphs);
+        let needs_names = hides_graphs && idle.is_none_or(|idle| idle.graphs.is_none());
+        let listed = cleared.chain(deletes.iter().map(|quad| quad.graph)).filter(|_| needs_names);
         let mut needed = vec![false; terms.len()];
         for slot in inserts.iter().flat_map(columns).chain(listed).filter(|id| id.is_temporary()) {
             needed[slot.counter() as usize] = true;

@@ -265,7 +265,7 @@ impl Voter {
 
     fn decide(&mut self, append: &Append, filed: Option<Filed>, waited: Duration) -> Result<Answer> {
         let Append { term, request, sent_after, record: authored } = append;
-        let (record, found_since) = authored.unwrapped();
+        let (record, found_since, idle) = authored.unwrapped();
         if !self.can_propose() || *term != self.raw.raft.term {
             return Ok(Answer::Now(AppendReply::NotTaken));
         }
@@ -336,7 +336,13 @@ impl Voter {
         let room = self.shared.clear_room.lock().filter(|(of_term, _)| of_term == term).map(|(_, room)| room);
         let provenance = Provenance::of(authored, self.shared.env.clock.now());
         Ok(
-            match leader.sequencer.decide_if_it_fits(*request, record, provenance, leader.time_ms(), room)? {
+            match leader.sequencer.decide_if_it_fits(
+                *request,
+                (record, idle),
+                provenance,
+                leader.time_ms(),
+                room,
+            )? {
                 Decision::Answer(outcome @ Outcome::Key(KeyState::Refused { commit, .. })) => {
                     Answer::After(commit, outcome)
                 }
@@ -345,6 +351,10 @@ impl Voter {
                     if record.renews_key() =>
                 {
                     Answer::After(through, outcome)
+                }
+                // The writer will wait for the shards to apply that commit.
+                Decision::Answer(outcome @ Outcome::StaleLookup { at_least }) if idle.is_some() => {
+                    Answer::After(at_least, outcome)
                 }
                 Decision::Answer(outcome) => Answer::Now(AppendReply::Done(outcome, news)),
                 Decision::Propose(proposal, outcome) => {

@@ -84,6 +84,7 @@ pub(crate) fn answer_peers(node: &Arc<Node>) {
     authors::answer_peers(node);
     changes::answer_peers(node);
     shards::answer_peers(node);
+    crate::write::idle::answer_peers(node);
 }
 
 /// Has the floor follow the writes, while this node leads the log. Ages go by the log's time, which never runs fast.

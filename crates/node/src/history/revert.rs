@@ -51,7 +51,7 @@ impl Undone {
     /// It counts as read too.
     fn added_to(self, mut patterns: Vec<ReadPattern>) -> Vec<ReadPattern> {
         match self.quads.len() <= PATTERNS_MAX {
-            true => patterns.extend(self.quads.iter().map(exact_pattern)),
+            true => patterns.extend(self.quads.into_iter().map(ReadPattern::of_quad)),
             false => patterns.extend(wide_patterns(self.kinds)),
         }
         patterns
@@ -182,7 +182,8 @@ impl Node {
             spool.add(step).await?;
             spool.stage().await?.commit(&write(wide_patterns(kinds))).await.map(|(commit, _)| commit)
         } else {
-            let patterns = part.deletes.iter().chain(&part.inserts).map(exact_pattern).collect();
+            let patterns =
+                part.deletes.iter().chain(&part.inserts).copied().map(ReadPattern::of_quad).collect();
             self.write(WriteRequest { deletes: part.deletes, inserts: part.inserts, ..write(patterns) }).await
         };
         match outcome {
@@ -251,11 +252,6 @@ impl Node {
             None => Ok(()),
         }
     }
-}
-
-fn exact_pattern(quad: &Quad) -> ReadPattern {
-    let [subject, predicate, object] = [quad.subject, quad.predicate, quad.object].map(Some);
-    ReadPattern { subject, predicate, object, graph: GraphTarget::One(quad.graph) }
 }
 
 /// Patterns that match all quads with these predicates and graphs. If those are too many, they may not be all.

@@ -111,14 +111,22 @@ impl Node {
         shard: ShardId,
         request: M,
     ) -> Result<Option<M::Reply>> {
+        self.ask_shard_for(shard, request, ANSWER_TIME).await
+    }
+
+    /// As [`Self::ask_shard`], for a request that is about so much `work`.
+    pub(crate) async fn ask_shard_for<M: Message + Clone>(
+        &self,
+        shard: ShardId,
+        request: M,
+        work: Duration,
+    ) -> Result<Option<M::Reply>> {
         let mut failures = Vec::new();
         for _ in 0..TRIES_MAX {
             let placement = self.log().layout().placement.clone();
             let Some(found) = placement.shard(shard) else { return Ok(None) };
             let replicas = self.peers().preferred_replicas(&placement, found, &self.config().me.zone);
-            match timeout(CALL_TIMEOUT, self.peers().first_answer(&replicas, request.clone(), ANSWER_TIME))
-                .await
-            {
+            match timeout(CALL_TIMEOUT, self.peers().first_answer(&replicas, request.clone(), work)).await {
                 Ok(Ok(reply)) => return Ok(Some(reply)),
                 Ok(Err(errors)) => failures = errors,
                 Err(_) => break,

@@ -88,8 +88,8 @@ pub(super) async fn judge(
         checked.push(GraphTarget::One(name.map_or(Id::DEFAULT_GRAPH, |name| changes.terms.id(name))));
     }
     changes.note_reads(checked.len())?;
-    let whole = |graph| ReadPattern { subject: None, predicate: None, object: None, graph };
-    Ok((!checked.is_empty()).then(|| (view.commit(), checked.into_iter().map(whole).collect())))
+    Ok((!checked.is_empty())
+        .then(|| (view.commit(), checked.into_iter().map(ReadPattern::of_graph).collect())))
 }
 
 /// Whether a template inserts into `GRAPH ?g`.
@@ -161,7 +161,10 @@ impl Effects {
     async fn of_staged(node: &Node, staged: &StagedWrite, at: Commit) -> Result<Option<Self>> {
         let (Some(tallies), mut effects) = (&staged.tallies, Self::default()) else { return Ok(None) };
         effects.entry(None).tally = tallies.get(&Id::DEFAULT_GRAPH).copied().unwrap_or_default();
-        let named = tallies.keys().copied().filter(|&graph| graph != Id::DEFAULT_GRAPH).collect();
+        for (&graph, &tally) in tallies.iter().filter(|(graph, _)| graph.is_temporary()) {
+            effects.entry(Some(staged.absent_term(graph))).tally = tally;
+        }
+        let named = tallies.keys().copied().filter(|graph| graph.is_stored()).collect();
         let visit = |graph, name: TermRef<'_>| {
             effects.entry(Some(name)).tally = tallies[&graph];
             true

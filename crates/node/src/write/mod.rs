@@ -10,6 +10,7 @@
 mod cache;
 mod dictionary;
 mod held_back;
+pub(crate) mod idle;
 mod large;
 mod request;
 mod steps;
@@ -118,7 +119,20 @@ impl Node {
                 sleep(found.pause.min(request.deadline.saturating_duration_since(began) / 2)).await;
                 self.write_steps.note("pause", began);
             }
-            let record = record(request, &found, hidden.clone()).found_since(erased_at);
+            let write = write_of(request, &found);
+            let mut idle = None;
+            if idle::leaves_idle_out(&self.log().layout())
+                && !(write.clears.is_empty() && write.deletes.is_empty())
+            {
+                let search = idle::Search {
+                    node: self,
+                    at_least,
+                    deadline: request.deadline,
+                    looked_at: found.absent_at,
+                };
+                idle = Some(Box::pin(search.idle_part_of(&write)).await?);
+            }
+            let record = record(request, write, hidden.clone()).with_idle(idle).found_since(erased_at);
             let record = self.write_by(record, request, Some(Vec::new()));
             let began = Instant::now();
             let outcome = self.log().append(record, request.deadline).await?;
@@ -210,7 +224,12 @@ impl Node {
         stale_look_ups: usize,
     ) -> BoxFuture<'a, Result<()>> {
         let (terms, layout) = (request.terms.terms(), self.log().layout());
-        let unknown = (0..terms.len()).filter(|&position| found.ids[position].is_none());
+        // After a purge, what is only removed or read may be erased text.
+        let mut may_number = vec![layout.purge.is_blank() || request.only_asks_for_ids(); terms.len()];
+        let inserted = request.inserts.iter().flat_map(idle::columns).filter(|id| id.is_temporary());
+        inserted.for_each(|id| may_number[id.counter() as usize] = true);
+        let unknown =
+            (0..terms.len()).filter(|&position| found.ids[position].is_none() && may_number[position]);
         let unknown = unknown.map(|it| (it, layout.placement.index_of(layout.bands.bucket(terms.get(it)))));
         let graph = request.seen_graph.map(|seen| seen.graph).filter(|id| id.is_temporary());
         let parts = parts(unknown, graph.map(|id| id.counter() as usize), stale_look_ups);
@@ -250,7 +269,7 @@ fn parts(
 }
 
 /// Replaces each placeholder by its term's id, or by a slot for the log to fill.
-fn record(request: &WriteRequest, found: &Found, hidden: Option<Vec<Id>>) -> Record {
+fn write_of(request: &WriteRequest, found: &Found) -> Write {
     let mut unknown = TermList::default();
     let id_or_slot = |(term, id): (hexad_model::TermRef<'_>, &Option<Id>)| {
         id.unwrap_or_else(|| {
@@ -259,7 +278,10 @@ fn record(request: &WriteRequest, found: &Found, hidden: Option<Vec<Id>>) -> Rec
         })
     };
     let ids: Vec<Id> = request.terms.terms().iter().zip(&found.ids).map(id_or_slot).collect();
-    let write = Write { looked_up_at: found.absent_at, terms: unknown, ..resolved_write(request, &ids) };
+    Write { looked_up_at: found.absent_at, terms: unknown, ..resolved_write(request, &ids) }
+}
+
+fn record(request: &WriteRequest, write: Write, hidden: Option<Vec<Id>>) -> Record {
     match (request.size_bound, hidden) {
         (Some(bound), _) => Record::BoundedWrite(write, bound),
         (None, Some(hidden)) => Record::WriteBeside(write, hidden),

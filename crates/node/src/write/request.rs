@@ -54,6 +54,11 @@ impl WriteRequest {
         }
     }
 
+    pub(super) fn only_asks_for_ids(&self) -> bool {
+        (self.clears.is_empty() && self.deletes.is_empty() && self.inserts.is_empty())
+            && (self.reads.is_none() && self.seen_graph.is_none() && self.author.is_none())
+    }
+
     /// Drops the terms that neither its clears nor its conditions use. It must have no quads.
     pub(crate) fn without_unused_terms(self) -> Self {
         assert!(self.deletes.is_empty() && self.inserts.is_empty());

@@ -1,9 +1,9 @@
 //! Each kind of request that holds an unused term's id is stalled at each of its waits in turn, while a purge erases the term.
 
 use std::future::poll_fn;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use hexad_log::{LoadOutcome, LoadRecord};
@@ -40,6 +40,18 @@ pub async fn update(node: &Arc<Node>, text: &str) -> Result<Commit> {
     node.update(request).await
 }
 
+/// Its output, if it ends within so many polls.
+async fn poll_times<F: Future>(mut running: Pin<&mut F>, mut left: usize) -> Option<F::Output> {
+    let poll = |context: &mut Context<'_>| {
+        left -= 1;
+        match running.as_mut().poll(context) {
+            Poll::Pending if left == 0 => Poll::Ready(None),
+            polled => polled.map(Some),
+        }
+    };
+    poll_fn(poll).await
+}
+
 /// `request` is given the commit that has deleted the ghosts, and `check` its outcome.
 fn stall_everywhere<T>(
     logged_quads_max: Option<usize>,
@@ -56,15 +68,8 @@ fn stall_everywhere<T>(
             update(&node, &format!("INSERT DATA {{ <a> <ends> 'st' . {GHOSTS} }}")).await.unwrap();
             let deleted = update(&node, &format!("DELETE DATA {{ {GHOSTS} }}")).await.unwrap();
 
-            let (mut running, mut left) = (pin!(request(&node, deleted)), polls);
-            let early = poll_fn(|context| {
-                left -= 1;
-                match running.as_mut().poll(context) {
-                    Poll::Pending if left == 0 => Poll::Ready(None),
-                    polled => polled.map(Some),
-                }
-            });
-            let early = early.await;
+            let mut running = pin!(request(&node, deleted));
+            let early = poll_times(running.as_mut(), polls).await;
             has_ended = early.is_some();
             node.begin_purge(deadline()).await.unwrap();
             // It cannot end while the request has a load open.
@@ -97,6 +102,37 @@ fn an_update_sees_and_keeps_the_terms_that_it_has_brought_back() {
                 }
             },
         );
+    }
+}
+
+#[test]
+fn a_delete_that_was_idle_at_first_takes_what_is_inserted_before_its_commit() {
+    let quads = ["<a> <p> 72", "<a> <p> 'new'", "<new> <p> 72", "GRAPH <new> { <a> <p> <a> }"];
+    for (logged_quads_max, quad) in [None, Some(1)].into_iter().flat_map(|max| quads.map(|quad| (max, quad)))
+    {
+        sim::run(0, async |world| {
+            let mut config = TestConfig { shards: Some(2), ..TestConfig::new(3) };
+            config.settings.logged_quads_max = logged_quads_max;
+            let cluster = TestCluster::start_with(&world, config).await;
+            let (node, rival) = (cluster.node(1), cluster.node(2));
+            update(&node, "INSERT DATA { <a> <p> <a> }").await.unwrap();
+            node.begin_purge(deadline()).await.unwrap();
+            while ![&node, &rival].iter().all(|node| node.log().layout().purge.has_ended()) {
+                sleep(Duration::from_millis(50)).await;
+            }
+            for polls in 1.. {
+                let quad = quad.replace("new", &format!("new{polls}")).replace("72", &format!("72{polls}"));
+                let delete = format!("DELETE DATA {{ <a> <p> <p> . {quad} }}");
+                let mut deleting = pin!(update(&node, &delete));
+                if poll_times(deleting.as_mut(), polls).await.is_some() {
+                    assert!(polls > 2);
+                    break;
+                }
+                let inserted = update(&rival, &format!("INSERT DATA {{ {quad} }}")).await.unwrap();
+                let deleted = deleting.await.unwrap();
+                assert_eq!(count_rows(&node, &quad).await, usize::from(inserted > deleted), "{quad}");
+            }
+        });
     }
 }
 

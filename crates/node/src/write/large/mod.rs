@@ -8,6 +8,7 @@
 //! session   the open load
 //! room      its part of the disk
 //! terms     their ids
+//! left_out  the deletes that must not be stored
 //! lists     the quads on disk
 //! staged    sorting them, and the commit
 //! tallies   how many there are of each graph
@@ -15,6 +16,7 @@
 //!
 //! A node runs one such write at a time, in a fixed part of its query memory.
 
+mod left_out;
 mod lists;
 mod room;
 mod session;
@@ -31,6 +33,7 @@ use hexad_runtime::Task;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use self::left_out::LeftOut;
 use self::lists::{Dealt, ListFile, Lists};
 use self::room::{Room, blame_node};
 use self::session::{AbortOnDrop, Session};
@@ -144,13 +147,12 @@ impl Spool {
         let resolve = |id| resolve(id, &ids);
         self.clears.extend(clears.iter().map(|target| (self.steps.len(), target.map_ids(resolve))));
         let quads_max = step.part_bytes() / size_of::<Quad>();
-        let resolved =
-            |quads: &[Quad]| quads.iter().map(|quad| quad.map_ids(resolve)).filter(terms::has_ids).collect();
+        let resolved = |quads: &[Quad]| quads.iter().map(|quad| quad.map_ids(resolve)).collect();
         for quads in deletes.chunks(quads_max) {
-            step.push(Part { deletes: resolved(quads), ..Part::default() }).await?;
+            step.write(None, resolved(quads), Vec::new()).await?;
         }
         for quads in inserts.chunks(quads_max) {
-            step.push(Part { inserts: resolved(quads), ..Part::default() }).await?;
+            step.write(None, Vec::new(), resolved(quads)).await?;
         }
         self.add(step).await
     }
@@ -172,20 +174,31 @@ impl Step {
     }
 
     /// Waits only while too many parts are on their way.
-    pub async fn push(&mut self, mut part: Part) -> Result<()> {
+    pub async fn push(&mut self, Part { terms, deletes, inserts }: Part) -> Result<()> {
+        self.write(Some(terms), deletes, inserts).await
+    }
+
+    /// Without `terms`, a temporary id is that of an absent term.
+    async fn write(
+        &mut self,
+        terms: Option<Placeholders>,
+        mut deletes: Vec<Quad>,
+        mut inserts: Vec<Quad>,
+    ) -> Result<()> {
         self.leave_writing(PARTS_AT_ONCE - 1).await?;
         let (session, file, lists) = (self.session.clone(), self.file.clone(), self.lists.clone());
         let write = async move {
-            let ids =
-                terms::of_changes(&session, part.terms.terms(), &[], &part.deletes, &part.inserts).await?;
+            if let Some(terms) = terms {
+                let ids = terms::of_changes(&session, terms.terms(), &[], &deletes, &inserts).await?;
+                for quad in deletes.iter_mut().chain(&mut inserts) {
+                    *quad = quad.map_ids(|id| resolve(id, &ids));
+                }
+            }
+            LeftOut::note(&session, &deletes).await?;
             let tasks = session.node.env().tasks.clone();
             let append = move || {
                 session.check_alive()?;
-                for quad in part.deletes.iter_mut().chain(&mut part.inserts) {
-                    *quad = quad.map_ids(|id| resolve(id, &ids));
-                }
-                part.deletes.retain(terms::has_ids);
-                file.append(&lists, Dealt::new(&session.layout, &part.deletes, &part.inserts))
+                file.append(&lists, Dealt::new(&session.layout, &deletes, &inserts))
                     .map_err(|error| file.room.explain(error))
             };
             tasks.blocking(append).await

@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hexad_log::{LoadId, LoadOutcome, LoadRecord, LoadStep};
-use hexad_model::{Commit, Error, Layout, Result};
+use hexad_model::{Commit, Error, Layout, Quad, Result};
 use hexad_runtime::{Memory, Pool, Reservation, Task};
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -31,8 +33,9 @@ pub(super) struct Session {
     pub deadline: Instant,
     pub memory: Reservation,
     pub numbering: Numbering,
-    /// The terms whose deletes have been left out.
     pub absent: Absent,
+    /// See [`LeftOut::note`](super::left_out::LeftOut::note).
+    pub idle: Mutex<FxHashSet<Quad>>,
     _heartbeat: Task<()>,
     _turn: OwnedSemaphorePermit,
 }
@@ -84,6 +87,7 @@ impl Session {
             memory,
             numbering,
             absent: Absent::new(node),
+            idle: Mutex::default(),
             _heartbeat,
             _turn,
         };

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use hexad_log::{Additions, LoadOutcome, Outcome, Provisos, Record, Staged, StagedChanges, Write};
-use hexad_model::{Commit, Error, GraphTarget, Id, Layout, NodeId, Order, Quad, Result, ShardId, TermList};
+use hexad_log::{Additions, Idle, LoadOutcome, Outcome, Provisos, Record, Staged, StagedChanges, Write};
+use hexad_model::{Commit, Error, GraphTarget, Id, Layout, NodeId, Order, Quad, Result, ShardId, TermRef};
 use hexad_runtime::Env;
 use hexad_store::{ChangeCounts, ChangeSink, ChangeSort};
 use parking_lot::Mutex;
@@ -16,13 +16,15 @@ use tokio::sync::Semaphore;
 use tokio::time::{timeout, timeout_at};
 
 use super::Spool;
+use super::left_out::{self, LeftOut};
 use super::lists::{ListFile, Lists, note_graphs};
-use super::session::{AbortOnDrop, Session, aborted, pause};
+use super::session::{AbortOnDrop, NO_ANSWER, Session, aborted, pause};
 use super::tallies::{self, GraphTally, Tallies};
-use super::terms::{self, Absent};
+use super::terms;
 use crate::load::{StagedFiles, admit_commit, load_folder};
 use crate::replicas::{FetchStaged, are_unchanged};
-use crate::write::{WriteRequest, conflict, resolved_write};
+use crate::write::idle::{cleared_graphs, fit_in_note, leaves_idle_out};
+use crate::write::{WriteRequest, resolved_write};
 
 /// Half of a node's blocking threads. Sorts also leave a quarter of its cores to queries.
 const SORTS_AT_ONCE_MAX: usize = 8;
@@ -34,22 +36,38 @@ const FETCH_TIME: Duration = Duration::from_secs(10);
 
 /// Each covers only the commits since the one before, so another is needed only if the leader has new doubts by then.
 const RECHECKS_MAX: usize = 8;
+/// Other writes may never stop inserting what it has left out.
+const SORTS_AGAIN_MAX: usize = 3;
 
 /// A large write that lacks only its commit.
 pub struct StagedWrite {
     session: AbortOnDrop,
-    files: BTreeMap<ShardId, Vec<String>>,
-    graphs: Vec<Id>,
+    files: Files,
+    /// Kept while any of their deletes are not in the files.
+    lists: Option<Arc<AllLists>>,
+    left_out: Arc<LeftOut>,
+    /// Those of its quads, or more than [`StagedChanges::GRAPHS_MAX`] of them.
+    graphs: BTreeSet<Id>,
     pub counts: ChangeCounts,
+    /// A graph may have a [temporary id](Self::absent_term).
     pub(crate) tallies: Tallies,
     fetching: Fetching,
 }
 
-/// What all sorts of one write read.
-struct Input {
-    session: Arc<Session>,
+type Files = BTreeMap<ShardId, Vec<String>>;
+
+struct AllLists {
     file: Arc<ListFile>,
     steps: Vec<Lists>,
+    /// Each with the number of steps before it.
+    clears: Vec<(usize, GraphTarget)>,
+}
+
+/// What all sorts of one pass over the lists read.
+struct Input {
+    session: Arc<Session>,
+    lists: Arc<AllLists>,
+    left_out: Arc<LeftOut>,
     /// How many steps come before the last clear of each.
     cleared_after: FxHashMap<GraphTarget, usize>,
     /// Each quad is counted by the one sort that has it by its subject.
@@ -68,24 +86,45 @@ impl Spool {
         let Self { session, file, steps, clears } = self;
         let mut graphs = BTreeSet::new();
         note_graphs(&mut graphs, steps.iter().flat_map(|lists| lists.graphs.iter().copied()));
-        let cleared_after = clears.into_iter().map(|(steps, target)| (target, steps)).collect();
-        let tallies = Mutex::new(Some(FxHashMap::default()));
-        let input = &Arc::new(Input { session: session.0.clone(), file, steps, cleared_after, tallies });
-        let (node, layout, memory_bytes) = (&session.0.node, &session.0.layout, session.0.memory.bytes());
+        let (lists, left_out) =
+            (Arc::new(AllLists { file, steps, clears }), Arc::new(LeftOut::find(&session.0).await?));
+        let fetching = Fetching { time_max: FETCH_TIME.into(), passed_over: Mutex::default() };
+        let (files, counts, tallies) = lists.sort(&session.0, &left_out, &fetching).await?;
+        let lists = Some(lists).filter(|_| !left_out.is_empty());
+        Ok(StagedWrite { session, files, lists, left_out, graphs, counts, tallies, fetching })
+    }
+}
 
-        let is_long = input.steps.iter().map(Lists::end_bytes).any(|bytes| bytes > LONG_LISTS_BYTES);
+impl AllLists {
+    async fn sort(
+        self: &Arc<Self>,
+        session: &Arc<Session>,
+        left_out: &Arc<LeftOut>,
+        fetching: &Fetching,
+    ) -> Result<(Files, ChangeCounts, Tallies)> {
+        let cleared_after = self
+            .clears
+            .iter()
+            .map(|&(steps, target)| (target.map_ids(|id| left_out.resolve(id)), steps))
+            .collect();
+        let tallies = Mutex::new(Some(FxHashMap::default()));
+        let input = &Arc::new(Input {
+            session: session.clone(),
+            lists: self.clone(),
+            left_out: left_out.clone(),
+            cleared_after,
+            tallies,
+        });
+        let (node, layout, memory_bytes) = (&session.node, &session.layout, session.memory.bytes());
+
+        let is_long = self.steps.iter().map(Lists::end_bytes).any(|bytes| bytes > LONG_LISTS_BYTES);
         let cores = tokio::runtime::Handle::current().metrics().num_workers();
         let at_once =
             (cores * 3 / 4).min(memory_bytes / ChangeSort::MEMORY_BYTES_MIN).clamp(1, SORTS_AT_ONCE_MAX);
-        let (turns, fetching) = (
-            &Semaphore::new(at_once),
-            Fetching { time_max: FETCH_TIME.into(), passed_over: Mutex::default() },
-        );
+        let turns = &Semaphore::new(at_once);
         let shards = 0..layout.placement.shards().len();
         let jobs = Order::ALL.into_iter().flat_map(|order| shards.clone().map(move |index| (index, order)));
-        let jobs =
-            jobs.filter(|&(index, order)| input.steps.iter().any(|it| it.has_any(index, order.side())));
-        let (own_fetching, own_session) = (&fetching, &*session.0);
+        let jobs = jobs.filter(|&(index, order)| self.steps.iter().any(|it| it.has_any(index, order.side())));
         let run = |(index, order): (usize, Order)| async move {
             let (shard, own_input) = (layout.placement.shards()[index].id, input.clone());
             let turn = turns.acquire().await;
@@ -95,10 +134,10 @@ impl Spool {
                 .tasks
                 .blocking_for_request(is_long, sort)
                 .await
-                .map_err(|it| input.file.room.explain(it))?;
+                .map_err(|it| self.file.room.explain(it))?;
             drop(turn);
             for name in names.chunks(1) {
-                own_fetching.holders(own_session, &node.log().layout(), shard, name).await;
+                fetching.holders(session, &node.log().layout(), shard, name).await;
             }
             Ok::<_, Error>((shard, order, names, counts))
         };
@@ -119,10 +158,8 @@ impl Spool {
                 };
             }
         }
-        let graphs =
-            if graphs.len() > StagedChanges::GRAPHS_MAX { Vec::new() } else { Vec::from_iter(graphs) };
         let tallies = input.tallies.lock().take();
-        Ok(StagedWrite { session, files, graphs, counts, tallies, fetching })
+        Ok((files, counts, tallies))
     }
 }
 
@@ -135,15 +172,18 @@ impl Input {
         memory_bytes: usize,
     ) -> Result<(Vec<String>, ChangeCounts)> {
         let Session { node, load, layout, .. } = &*self.session;
-        let env = &Env { disk: self.file.room.disk.clone(), ..node.env().clone() };
+        let env = &Env { disk: self.lists.file.room.disk.clone(), ..node.env().clone() };
         let shard = layout.placement.shards()[shard_index].id;
+        // A later pass has looked at a later commit, and so has other names.
+        let pass = self.left_out.looked_at;
         let mut files = ["deleted", "inserted"].map(|kind| {
-            StagedFiles::new(env, node.log(), (*load, shard), format!("{kind}{order:?}"), FILE_BYTES)
+            StagedFiles::new(env, node.log(), (*load, shard), format!("{kind}{pass}{order:?}"), FILE_BYTES)
         });
         let changes = |sink: ChangeSink<'_>| {
-            self.steps.iter().enumerate().try_for_each(|(step, lists)| {
-                self.file.read(lists, (shard_index, order.side()), |quads, is_insert| {
+            self.lists.steps.iter().enumerate().try_for_each(|(step, lists)| {
+                self.lists.file.read(lists, (shard_index, order.side()), |quads, is_insert| {
                     self.session.check_alive()?;
+                    let quads = quads.map(|quad| self.left_out.resolve_quad(quad));
                     let mut kept = quads.filter(|quad| !self.is_cleared_after(step, quad.graph));
                     kept.try_for_each(|quad| sink(quad, step as u64, is_insert))
                 })
@@ -166,7 +206,7 @@ impl Input {
                 tallies::add(&mut own_tallies, quad.graph, GraphTally { deletes, removes, inserts });
             }
         };
-        let counts = sort.run(changes, &mut files, count)?;
+        let counts = sort.run(changes, &mut files, |quad| self.left_out.contains(quad), count)?;
         tallies::merge(&mut self.tallies.lock(), own_tallies);
         Ok((files.into_iter().flat_map(|files| files.runs).collect(), counts))
     }
@@ -231,9 +271,63 @@ impl StagedWrite {
         }
     }
 
-    /// Numbers the `absent` terms after all, so that the next attempt need not vouch for them.
-    async fn give_up_on(&self, absent: &TermList) -> Error {
-        terms::intern(&self.session.0, absent).await.err().unwrap_or_else(conflict)
+    pub(crate) fn absent_term(&self, id: Id) -> TermRef<'_> {
+        self.left_out.term(id)
+    }
+
+    /// Rather than fail, it leaves no delete out from now on.
+    async fn store_all(&self) -> Result<()> {
+        self.session.0.idle.lock().clear();
+        terms::intern(&self.session.0, &self.session.0.absent.terms()).await.map(drop)
+    }
+
+    /// Sorts the lists again until the `files` lack no delete that could find anything. Gives a commit at which that held.
+    async fn complete(
+        &self,
+        files: &mut Files,
+        left_out: &mut Arc<LeftOut>,
+        sorts: &mut usize,
+    ) -> Result<Commit> {
+        loop {
+            let latest = LeftOut::find(&self.session.0).await?;
+            let Some(lists) = self.lists.as_ref().filter(|_| !latest.covers(left_out)) else {
+                return Ok(latest.looked_at);
+            };
+            if *sorts == SORTS_AGAIN_MAX {
+                self.store_all().await?;
+                *sorts += 1;
+            } else if latest.looked_at > left_out.looked_at {
+                (*left_out, *sorts) = (Arc::new(latest), *sorts + 1);
+                *files = lists.sort(&self.session.0, left_out, &self.fetching).await?.0;
+            } else {
+                // The new files need names of their own.
+                pause(NO_ANSWER, self.session.0.deadline).await?;
+            }
+        }
+    }
+
+    /// Its graphs by the ids that the log knows, unless they are too many.
+    fn listed_graphs(&self, left_out: &LeftOut) -> Option<Vec<Id>> {
+        let graphs = self.graphs.iter().map(|&graph| left_out.resolve(graph));
+        let graphs = graphs.filter(|it| !it.is_temporary() || leaves_idle_out(&self.session.0.layout));
+        let graphs =
+            graphs.map(|it| if it.is_temporary() { hexad_log::unstored(left_out.term(it)) } else { it });
+        (self.graphs.len() <= StagedChanges::GRAPHS_MAX)
+            .then(|| BTreeSet::from_iter(graphs).into_iter().collect())
+    }
+
+    /// The empty ones among the `graphs` into which it inserts nothing.
+    async fn idle_graphs(&self, graphs: impl Iterator<Item = Id>) -> Result<Vec<Id>> {
+        let is_filled = |graph: &Id| {
+            self.tallies.as_ref().is_none_or(|it| it.get(graph).is_some_and(|it| it.inserts > 0))
+        };
+        let graphs =
+            BTreeSet::from_iter(graphs.filter(|graph| *graph != Id::DEFAULT_GRAPH && !is_filled(graph)));
+        let empty = left_out::search(&self.session.0, |mut search| {
+            let graphs = graphs.clone();
+            Box::pin(async move { search.empty_among(graphs).await })
+        });
+        empty.await
     }
 
     /// Gives the write's reads the latest snapshot, if they are the same there.
@@ -257,26 +351,53 @@ impl StagedWrite {
         if request.reads.as_ref().is_some_and(|reads| reads.snapshot < session.layout.purge.erased_at) {
             return Err(Error::Conflict("a purge has erased terms meanwhile".into()));
         }
-        let absent = Absent::new(node);
-        let mut write = resolved_write(request, &terms::of_commit(session, request, &absent).await?);
-        write.clears.retain(|target| !matches!(target, GraphTarget::One(id) if id.is_temporary()));
-        let absent = session.absent.united_with(&absent);
-        let mut provisos = Provisos {
-            hidden: node.may_hide_conflicts(request).then(Vec::new),
-            absent: absent.iter().map(|term| term.stable_hash()).collect(),
-        };
-        let graph = if let [only] = *self.graphs { Some(only) } else { None };
-        let additions = Additions { graph, quads: self.counts.inserts };
-        let (mut rechecks, mut stale_look_ups) = (0, 0);
+        let leaves_idle_out = leaves_idle_out(&session.layout);
+        let hides_graphs = leaves_idle_out && node.hides_graphs(&session.layout);
+        let needs_names = hides_graphs && !fit_in_note(self.graphs.len() + request.clears.len());
+        if needs_names {
+            self.store_all().await?;
+        }
+        let (mut files, mut left_out) = (self.files.clone(), self.left_out.clone());
+        let (mut ids, mut write) = (None::<Vec<Id>>, Write::default());
+        let mut provisos =
+            Provisos { hidden: node.may_hide_conflicts(request).then(Vec::new), absent: Vec::new() };
+        let (mut rechecks, mut stale_look_ups, mut sorts) = (0, 0, 0);
         // Each round waits a little, and the deadline bounds them.
         loop {
+            let looked_at = self.complete(&mut files, &mut left_out, &mut sorts).await?;
+            if ids.as_ref().is_none_or(|ids| ids.iter().any(|id| id.is_temporary())) {
+                let latest = terms::of_commit(session, request, needs_names).await?;
+                // With other ids, its reads are checked from their first snapshot again.
+                if ids.as_ref() != Some(&latest) {
+                    write = resolved_write(request, &latest);
+                    write
+                        .clears
+                        .retain(|target| !matches!(target, GraphTarget::One(id) if id.is_temporary()));
+                    ids = Some(latest);
+                }
+            }
+            let absent =
+                request.terms.terms().iter().zip(ids.iter().flatten()).filter(|(_, id)| id.is_temporary());
+            provisos.absent =
+                left_out.absent_hashes().chain(absent.map(|(term, _)| term.stable_hash())).collect();
+            (write.looked_up_at, write.deletes) = (looked_at, left_out.deletes.iter().copied().collect());
+            let graphs = self.listed_graphs(&left_out);
+            let mut idle = leaves_idle_out.then(|| Idle {
+                looked_at,
+                deletes: (0..write.deletes.len() as u32).collect(),
+                graphs: None,
+            });
+            if let Some(idle) = idle.as_mut().filter(|_| hides_graphs && !needs_names) {
+                let removed_from = graphs.iter().flatten().copied().chain(cleared_graphs(&write.clears));
+                idle.graphs = Some(self.idle_graphs(Vec::from_iter(removed_from).into_iter()).await?);
+            }
             // Each replica is asked again, since it may have moved or lost its disk.
             let (offered_after, layout) = session.current_layout().await?;
             let offer = async |(&shard, files): (&ShardId, &Vec<String>)| {
                 let holders = self.fetching.holders(session, &layout, shard, files).await;
                 Staged { shard, files: files.clone(), holders, offered_after }
             };
-            let staged = join_all(self.files.iter().map(offer)).await;
+            let staged = join_all(files.iter().map(offer)).await;
             let turn = match admit_commit(node, &staged).await {
                 Ok(turn) => turn,
                 Err(reason) => {
@@ -284,19 +405,19 @@ impl StagedWrite {
                     continue;
                 }
             };
-            let changes =
-                StagedChanges { load: session.load, staged, additions, graphs: self.graphs.clone() };
-            let graphs = Some(self.graphs.clone()).filter(|it| !it.is_empty() || self.files.is_empty());
-            let ids;
-            (ids, write.looked_up_at) = terms::find(session, &absent).await?;
-            if ids.iter().any(Option::is_some) {
-                return Err(conflict());
-            }
+            let graph = if let Some(&[only]) = graphs.as_deref() { Some(only) } else { None };
+            let additions = Additions { graph, quads: self.counts.inserts };
+            let changes = StagedChanges {
+                load: session.load,
+                staged,
+                additions,
+                graphs: graphs.clone().unwrap_or_default(),
+            };
             let record = match provisos == Provisos::default() {
                 true => Record::LargeWrite(write.clone(), changes),
                 false => Record::LargeWriteWith(write.clone(), changes, provisos.clone()),
             };
-            let record = node.write_by(record, request, graphs);
+            let record = node.write_by(record.with_idle(idle), request, graphs);
             let reason = match node.log().append(record, deadline).await {
                 Ok(Outcome::Load(LoadOutcome::Committed(commit))) => {
                     turn.into_iter().for_each(|mut turn| *turn = Some((commit, tokio::time::Instant::now())));
@@ -324,9 +445,11 @@ impl StagedWrite {
                     stale_look_ups += 1;
                     continue;
                 }
-                Ok(Outcome::StaleLookup { .. }) | Err(Error::OverBudget(_)) if !absent.is_empty() => {
+                Ok(Outcome::StaleLookup { .. }) => "other writes and loads keep adding terms".into(),
+                Err(Error::OverBudget(_)) if !left_out.is_empty() => {
                     drop(turn);
-                    return Err(self.give_up_on(&absent).await);
+                    self.store_all().await?;
+                    continue;
                 }
                 Ok(Outcome::Conflict) => {
                     drop(turn);

@@ -1,15 +1,16 @@
 //! The ids of a large write's terms.
 //!
 //! After a purge, any new term may be an erased one, and a write that merely deletes or reads it must not bring it back.
-//! Such a term is left [`Absent`], and its deletes are left out. The log then commits only if it still has no id.
+//! Such a term is left [`Absent`], and its deletes are [left out](super::left_out). The log then commits only if it still has no id.
 
-use hexad_model::{Commit, Error, GraphTarget, Id, Quad, Result, TermList, TermRef};
+use hexad_model::{Error, GraphTarget, Id, Quad, Result, TermList, TermRef};
 use hexad_runtime::{Pool, Reservation};
 use parking_lot::Mutex;
 
 use super::PARTS_AT_ONCE;
 use super::session::{NO_ANSWER, Session, pause};
 use crate::Node;
+use crate::write::idle::{cleared_graphs, columns, leaves_idle_out};
 use crate::write::{Placeholders, WriteRequest};
 
 /// The hashes of absent terms may fill one part in this many of a record. Further terms are numbered.
@@ -22,7 +23,6 @@ const TERM_COPIES: usize = 3;
 pub(crate) enum Numbering {
     #[default]
     All,
-    /// It is a conflict if one of the others gets an id before the commit, even from this write.
     Inserted,
 }
 
@@ -34,18 +34,17 @@ impl Absent {
         Self(Mutex::new((Placeholders::default(), node.env().memory.empty(Pool::Query))))
     }
 
-    /// False if there is no room.
-    fn add(&self, term: TermRef<'_>, count_max: usize) -> bool {
+    /// Its position, unless there is no room.
+    fn add(&self, term: TermRef<'_>, count_max: usize) -> Option<u64> {
         let (terms, memory) = &mut *self.0.lock();
         let (count, bytes) = (terms.terms().len(), terms.terms().size_bytes() + term.encoded().len());
-        let fits = count < count_max && memory.try_resize(TERM_COPIES * (bytes + count * size_of::<u64>()));
-        fits && terms.id(term).is_temporary()
+        let mut fits =
+            || count < count_max && memory.try_resize(TERM_COPIES * (bytes + count * size_of::<u64>()));
+        terms.get(term).or_else(|| fits().then(|| terms.id(term))).map(Id::counter)
     }
 
-    pub fn united_with(&self, other: &Self) -> TermList {
-        let mut all = self.0.lock().0.clone();
-        other.0.lock().0.terms().iter().for_each(|term| _ = all.id(term));
-        all.terms().clone()
+    pub fn terms(&self) -> TermList {
+        self.0.lock().0.terms().clone()
     }
 }
 
@@ -59,7 +58,7 @@ enum Need {
 /// What each term of a list needs.
 struct Needs {
     of_term: Vec<Need>,
-    /// The list of commits would tell a limited token which names hidden graphs use, if it had only the stored ones.
+    /// Before format 17, the list of commits would tell a limited token which names hidden graphs use, if some had no id.
     of_graphs: Need,
 }
 
@@ -68,11 +67,10 @@ impl Needs {
         if *numbering == Numbering::All || layout.purge.is_blank() {
             return None;
         }
-        let hides_graphs = layout.tokens.values().any(|token| !token.graphs.read.is_all())
-            || node.access_policy(layout).oidc.is_some();
+        let needs_names = node.hides_graphs(layout) && !leaves_idle_out(layout);
         Some(Self {
             of_term: vec![least; terms.len()],
-            of_graphs: if hides_graphs { Need::Number } else { Need::LookUp },
+            of_graphs: if needs_names { Need::Number } else { Need::LookUp },
         })
     }
 
@@ -83,22 +81,21 @@ impl Needs {
     }
 
     fn add_clears(&mut self, clears: &[GraphTarget]) {
-        let graphs =
-            clears.iter().filter_map(|it| if let GraphTarget::One(id) = *it { Some(id) } else { None });
-        self.raise(graphs, self.of_graphs);
+        self.raise(cleared_graphs(clears), self.of_graphs);
     }
 
-    /// A term that is absent or unused gets a temporary id.
+    /// An absent term gets a temporary id with its own bucket, whose counter is its position among the `absent`.
     async fn meet(mut self, session: &Session, terms: &TermList, absent: &Absent) -> Result<Vec<Id>> {
         let with = |needs: &[Need], need| Vec::from_iter((0..terms.len()).filter(|&it| needs[it] == need));
         let list = |positions: &[usize]| TermList::from_iter(positions.iter().map(|&it| terms.get(it)));
         let count_max = session.node.log().record_bytes_max() / RECORD_PARTS / size_of::<u64>();
         let mut ids = Vec::from_iter(terms.iter().map(|term| Id::nameless(term.kind())));
         let positions = with(&self.of_term, Need::LookUp);
-        for (id, position) in find(session, &list(&positions)).await?.0.into_iter().zip(positions) {
-            match id {
+        for (id, position) in find(session, &list(&positions)).await?.into_iter().zip(positions) {
+            let term = terms.get(position);
+            let stand_in = |counter| Id::temporary(term.kind(), session.layout.bands.bucket(term), counter);
+            match id.or_else(|| absent.add(term, count_max).map(stand_in)) {
                 Some(id) => ids[position] = id,
-                None if absent.add(terms.get(position), count_max) => {}
                 None => self.of_term[position] = Need::Number,
             }
         }
@@ -108,15 +105,6 @@ impl Needs {
         }
         Ok(ids)
     }
-}
-
-fn columns(quad: &Quad) -> [Id; 4] {
-    [quad.subject, quad.predicate, quad.object, quad.graph]
-}
-
-/// False if it has an absent term, and so is not stored.
-pub(super) fn has_ids(quad: &Quad) -> bool {
-    !columns(quad).iter().any(|id| id.is_temporary())
 }
 
 /// The ids of the `terms` of some changes.
@@ -137,19 +125,31 @@ pub(super) async fn of_changes(
     needs.meet(session, terms, &session.absent).await
 }
 
-/// The ids of the terms of a commit's clears and reads.
-pub(super) async fn of_commit(session: &Session, request: &WriteRequest, absent: &Absent) -> Result<Vec<Id>> {
+/// The ids of the terms of a commit's clears and reads. An absent term gets the id by which the log knows it.
+pub(super) async fn of_commit(
+    session: &Session,
+    request: &WriteRequest,
+    needs_names: bool,
+) -> Result<Vec<Id>> {
     let terms = request.terms.terms();
     let Some(mut needs) = Needs::new(session, terms, Need::LookUp) else {
         return intern(session, terms).await;
     };
+    if needs_names {
+        needs.of_graphs = Need::Number;
+    }
     needs.add_clears(&request.clears);
-    needs.meet(session, terms, absent).await
+    let ids = needs.meet(session, terms, &Absent::new(&session.node)).await?;
+    Ok(terms
+        .iter()
+        .zip(ids)
+        .map(|(term, id)| if id.is_temporary() { hexad_log::unstored(term) } else { id })
+        .collect())
 }
 
-/// The ids that `terms` have now, and a commit at which the others had none.
-pub(super) async fn find(session: &Session, terms: &TermList) -> Result<(Vec<Option<Id>>, Commit)> {
-    let (mut ids, mut absent_at) = (Vec::with_capacity(terms.len()), Commit::MAX);
+/// The ids that `terms` have at the latest commit, or a later one.
+pub(super) async fn find(session: &Session, terms: &TermList) -> Result<Vec<Option<Id>>> {
+    let mut ids = Vec::with_capacity(terms.len());
     while ids.len() < terms.len() {
         let (some, newest) = (some_of(session, terms, ids.len()), session.current_layout().await?.0);
         let found = match session.node.find(&some, newest, session.deadline).await {
@@ -159,10 +159,9 @@ pub(super) async fn find(session: &Session, terms: &TermList) -> Result<(Vec<Opt
             }
             found => found?,
         };
-        absent_at = absent_at.min(found.absent_at);
         ids.extend(found.ids);
     }
-    Ok((ids, absent_at))
+    Ok(ids)
 }
 
 /// The ids of any number of terms, which are numbered if they are new.
