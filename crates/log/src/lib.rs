@@ -53,7 +53,7 @@ pub use record::{
     ReadPoint, Reads, Record, SeenGraph, ShardEvent, SizeBound, StagedChanges, Tick, TimelineChange, Trimmed,
     Witness, Write,
 };
-pub use sequencer::{ClearRoom, PatternIndex, unstored};
+pub use sequencer::{ClearRoom, PatternIndex, TURN_MAX, TURNS_KEPT_SINCE, unstored};
 pub use state::{CommitNote, GraphsPage, Notes, StoreId};
 pub use storage::{LogFiles, is_log_gone};
 pub use voter::refuse_oversized_entries;

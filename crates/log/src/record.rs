@@ -107,8 +107,19 @@ pub enum Record {
     LargeWriteWith(Write, StagedChanges, Provisos),
     /// As [`Record::WithdrawSendings`], for a key that another request has used. It still holds when that use is forgotten.
     WithdrawReuses(IdempotencyKey),
-    /// A write of any size, some of whose removals would find nothing. It is always the innermost of the wrappers.
+    /// A write of any size, some of whose removals would find nothing.
     WithIdle(Idle, Box<Record>),
+    /// A write that tries again after the large write of this load has had a conflict. It does not wait for that one's turn, and ends it.
+    InTurn(LoadId, Box<Record>),
+    /// Commits nothing. It says that such a write is still to come.
+    KeepTurn(LoadId),
+}
+
+/// What the wrappers of a write tell the sequencer.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Remarks<'a> {
+    pub idle: Option<&'a Idle>,
+    pub turn: Option<LoadId>,
 }
 
 /// What the shards have said of a write's removals after a purge. The outcome is [`Outcome::StaleLookup`] unless it still holds.
@@ -205,15 +216,24 @@ impl Record {
         }
     }
 
-    /// The record itself, the last erasure that its sender knew of, and its idle removals.
-    pub(crate) fn unwrapped(&self) -> (&Self, Commit, Option<&Idle>) {
-        let (record, erased_at) = match self.without_warrant().without_author() {
-            Self::FoundSince(erased_at, record) => (&**record, *erased_at),
-            record => (record, 0),
-        };
-        match record {
-            Self::WithIdle(idle, record) => (record, erased_at, Some(idle)),
-            record => (record, erased_at, None),
+    pub fn in_turn(self, turn: Option<LoadId>) -> Self {
+        match turn {
+            Some(owner) => Self::InTurn(owner, Box::new(self)),
+            None => self,
+        }
+    }
+
+    /// The record itself, the last erasure that its sender knew of, and what else that has said.
+    pub(crate) fn unwrapped(&self) -> (&Self, Commit, Remarks<'_>) {
+        let (mut record, mut erased_at, mut remarks) =
+            (self.without_warrant().without_author(), 0, Remarks::default());
+        loop {
+            match record {
+                Self::FoundSince(commit, inner) => (record, erased_at) = (inner, *commit),
+                Self::WithIdle(idle, inner) => (record, remarks.idle) = (inner, Some(idle)),
+                Self::InTurn(owner, inner) => (record, remarks.turn) = (inner, Some(*owner)),
+                _ => return (record, erased_at, remarks),
+            }
         }
     }
 
@@ -234,6 +254,7 @@ impl Record {
             | Self::Revert(.., inner)
             | Self::FoundSince(_, inner)
             | Self::WithIdle(_, inner)
+            | Self::InTurn(_, inner)
             | Self::Warranted(_, inner) => Some(inner),
             _ => None,
         });
@@ -247,7 +268,7 @@ impl Record {
             Self::Upgrade { .. } => Format::FIRST,
             // It has the format of the record within.
             Self::Warranted(..) => Format::FIRST,
-            Self::WithIdle(..) => Format::V17,
+            Self::WithIdle(..) | Self::InTurn(..) | Self::KeepTurn(_) => Format::V17,
             Self::Write(_)
             | Self::BoundedWrite(..)
             | Self::WriteBeside(..)
@@ -318,6 +339,7 @@ impl Record {
             | Self::Revert(.., record)
             | Self::FoundSince(_, record)
             | Self::WithIdle(_, record)
+            | Self::InTurn(_, record)
             | Self::Warranted(_, record) => record.key(),
             _ => None,
         }
@@ -334,6 +356,7 @@ impl Record {
             | Self::Revert(.., record)
             | Self::FoundSince(_, record)
             | Self::WithIdle(_, record)
+            | Self::InTurn(_, record)
             | Self::Warranted(_, record) => record.key_of_write_mut(),
             _ => None,
         }
@@ -348,7 +371,10 @@ impl Record {
     pub(crate) fn is_question(&self) -> bool {
         matches!(
             self.without_warrant(),
-            Self::LookUpKey { .. } | Self::ReadNotes | Self::Load(LoadRecord::Describe(..))
+            Self::LookUpKey { .. }
+                | Self::ReadNotes
+                | Self::KeepTurn(_)
+                | Self::Load(LoadRecord::Describe(..))
         )
     }
 
@@ -424,10 +450,11 @@ impl Record {
                 | Self::Revert(.., record)
                 | Self::FoundSince(_, record)
                 | Self::WithIdle(_, record)
+                | Self::InTurn(_, record)
                 | Self::Warranted(_, record) => record.size_bytes() - FIXED_BYTES,
                 Self::Purge(PurgeStep::Erase { ids, .. }) => size_of_val(&**ids),
                 Self::ListGraphs { graphs, .. } => size_of_val(&**graphs),
-                Self::Purge(_) | Self::WithdrawReuses(_) => 0,
+                Self::Purge(_) | Self::WithdrawReuses(_) | Self::KeepTurn(_) => 0,
                 Self::Timeline(_) | Self::ReadNotes | Self::Withdraw | Self::WithdrawSendings(_) => 0,
                 Self::SetAccess(_) | Self::LookUpKey { .. } | Self::Upgrade { .. } => 0,
                 // It grows only with the cluster, and to refuse it would be to refuse a repair.

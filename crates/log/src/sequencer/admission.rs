@@ -13,7 +13,7 @@ use hexad_model::{Commit, Error, GraphTarget, Result};
 
 use super::{Decision, Provenance, Sequencer};
 use crate::loads::{LoadRecord, LoadStep};
-use crate::record::{Idle, Record};
+use crate::record::{Record, Remarks};
 use crate::state::Key;
 
 /// How many clears a new leader lets in before the members have reported. With tags it lets in none: they might never
@@ -97,7 +97,7 @@ impl Sequencer {
     pub fn decide_if_it_fits(
         &mut self,
         request: Key,
-        (record, idle): (&Record, Option<&Idle>),
+        (record, remarks): (&Record, Remarks<'_>),
         provenance: Option<Provenance>,
         time_ms: u64,
         room: Option<ClearRoom>,
@@ -109,13 +109,13 @@ impl Sequencer {
             write.terms.iter().try_for_each(|term| term.parts().check_length())?;
         }
         if clears == 0 {
-            return self.decide(request, (record, idle), provenance, time_ms);
+            return self.decide(request, (record, remarks), provenance, time_ms);
         }
         let copied_bytes = clears * (placement.shards().len() - 1) * size_of::<GraphTarget>();
         let advice = "clear or drop fewer graphs at a time";
         self.limits.check_commit(placement, record.size_bytes() + copied_bytes, advice)?;
         self.clears.check_room(clears, room, !self.state.layout.timeline.tags().is_empty())?;
-        let decision = self.decide(request, (record, idle), provenance, time_ms)?;
+        let decision = self.decide(request, (record, remarks), provenance, time_ms)?;
         if let Decision::Propose(proposal, _) = &decision {
             self.clears.add(proposal.commit, clears);
         }

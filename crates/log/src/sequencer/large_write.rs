@@ -6,7 +6,7 @@ use hexad_model::{BUCKETS, Bucket, Commit, Id};
 
 use super::{Draft, Sequencer, Verdict};
 use crate::loads::{LoadOutcome, LoadRecord, LoadStep};
-use crate::record::{Idle, Outcome, Provisos, StagedChanges, Write};
+use crate::record::{Outcome, Provisos, Remarks, StagedChanges, Write};
 
 impl Sequencer {
     pub(super) fn large_write(
@@ -14,13 +14,18 @@ impl Sequencer {
         write: &Write,
         changes: &StagedChanges,
         Provisos { hidden, absent }: &Provisos,
-        idle: Option<&Idle>,
+        Remarks { idle, turn }: Remarks<'_>,
         draft: &mut Draft,
     ) -> Verdict {
         let StagedChanges { load, ref staged, additions, .. } = *changes;
-        let time_ms = draft.effect.time_ms;
+        let (time_ms, turn) = (draft.effect.time_ms, turn.unwrap_or(load));
+        let is_open = self.state.layout.loads.contains(&load);
+        if is_open {
+            let graphs = draft.loaded_targets().chain(write.clears.iter().copied());
+            self.claim.let_load_pass(graphs, Some(turn), &self.state.layout, time_ms)?;
+        }
         // One that has ended is told how. It may be its own commit that has changed what it read.
-        if self.state.layout.loads.contains(&load)
+        if is_open
             && let Err(refusal) = self
                 .check_absent(absent, write.looked_up_at)
                 .and_then(|()| idle.map_or(Ok(()), |idle| self.check_idle(write, idle, |id| id)))
@@ -29,7 +34,13 @@ impl Sequencer {
             if refusal == Outcome::Conflict
                 && let Some(opened_ms) = self.heartbeats.opened_ms.get(&load)
             {
-                self.claim.note_conflict(write, load, time_ms.saturating_sub(*opened_ms), time_ms);
+                self.claim.note_conflict(
+                    write,
+                    turn,
+                    time_ms.saturating_sub(*opened_ms),
+                    self.state.layout.format,
+                    time_ms,
+                );
             }
             return Err(refusal);
         }
@@ -44,7 +55,7 @@ impl Sequencer {
                 draft.unlist(idle, |id| id);
             }
             self.window.record_removals(draft.commit);
-            self.claim.note_commit(write, time_ms);
+            self.claim.note_large_commit(write, turn, time_ms);
         } else {
             draft.effect.key = None;
         }

@@ -53,7 +53,15 @@ impl Sequencer {
                 )))
             }
             LoadRecord::Expire { idle_since } => self.enter_load(&self.expiry(idle_since), &[], draft),
-            LoadRecord::Step(load, _) => {
+            LoadRecord::Step(load, ref step) => {
+                if matches!(step, LoadStep::Commit(_) | LoadStep::CommitBounded { .. })
+                    && self.state.layout.loads.contains(&load)
+                {
+                    let graphs = draft
+                        .loaded_targets()
+                        .chain(self.state.loads.cleared_graph(load).map(GraphTarget::One));
+                    self.claim.let_load_pass(graphs, None, &self.state.layout, draft.effect.time_ms)?;
+                }
                 let renumbering = self.state.loads.renumbering(load);
                 let outcome = self.enter_load(record, &[], draft)?;
                 if let Some(Renumbering { backup, now_unix_us }) = renumbering

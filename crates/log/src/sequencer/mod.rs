@@ -27,6 +27,7 @@ use raft::prelude::Entry;
 pub use self::admission::ClearRoom;
 use self::admission::RecentClears;
 use self::claim::Claim;
+pub use self::claim::{TURN_MAX, TURNS_KEPT_SINCE};
 use self::growth::Growth;
 use self::load::Heartbeats;
 pub(crate) use self::notes::Provenance;
@@ -37,8 +38,8 @@ use self::window::Window;
 pub use self::write::unstored;
 use crate::config::Limits;
 use crate::entry::{Effect, encode_payload};
-use crate::loads::LoadRecord;
-use crate::record::{IdempotencyKey, Idle, KeyState, Outcome, Record, ShardEvent, Write};
+use crate::loads::{LoadOutcome, LoadRecord};
+use crate::record::{IdempotencyKey, KeyState, Outcome, Record, Remarks, ShardEvent, Write};
 use crate::state::{Key, KeyUse, State, WITHDRAWN, ZoneChange};
 
 pub(crate) struct Sequencer {
@@ -190,7 +191,7 @@ impl Sequencer {
     fn decide(
         &mut self,
         request: Key,
-        (record, idle): (&Record, Option<&Idle>),
+        (record, remarks): (&Record, Remarks<'_>),
         provenance: Option<Provenance>,
         time_ms: u64,
     ) -> Result<Decision> {
@@ -210,7 +211,7 @@ impl Sequencer {
                 draft.effect.is_write = !is_idempotent(record);
                 let bound = if let Record::BoundedWrite(_, bound) = record { Some(*bound) } else { None };
                 let hidden = if let Record::WriteBeside(_, hidden) = record { Some(&**hidden) } else { None };
-                self.write(write, bound, hidden, idle, &mut draft)
+                self.write(write, bound, hidden, remarks, &mut draft)
             }
             Record::LargeWrite(write, changes) | Record::LargeWriteWith(write, changes, _) => {
                 match self.refusal_of_key(write, time_ms)? {
@@ -219,7 +220,7 @@ impl Sequencer {
                         write,
                         changes,
                         record.provisos().unwrap_or(&Default::default()),
-                        idle,
+                        remarks,
                         &mut draft,
                     ),
                 }
@@ -235,12 +236,17 @@ impl Sequencer {
             | Record::Revert(..)
             | Record::FoundSince(..)
             | Record::WithIdle(..)
+            | Record::InTurn(..)
             | Record::Warranted(..)
             | Record::ReadNotes => {
                 return Err(Error::Internal("this record has no entry of its own".into()));
             }
             Record::ListGraphs { commit, graphs, next, is_first } => {
                 self.list_graphs(*commit, graphs, *next, *is_first, &mut draft)
+            }
+            &Record::KeepTurn(owner) => {
+                self.claim.keep(owner, time_ms);
+                Err(Outcome::Load(LoadOutcome::Done(owner)))
             }
             Record::Purge(step) => self.purge(step, &mut draft),
             Record::Timeline(change) => self.change_timeline(change, &mut draft)?,
@@ -373,6 +379,7 @@ pub(crate) fn is_idempotent(record: &Record) -> bool {
         | Record::WithdrawSendings(_)
         | Record::WithdrawReuses(_)
         | Record::ReadNotes
+        | Record::KeepTurn(_)
         | Record::ListGraphs { .. } => true,
         _ => false,
     }

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 use hexad_model::{Commit, GraphTarget, Id, Term};
 
 use super::{Draft, Proposal, Sequencer, Verdict};
-use crate::record::{Authorship, Outcome, Record, Write};
+use crate::record::{Authorship, Outcome, Record, Remarks, Write};
 use crate::{CommitNote, GraphsPage};
 
 /// A JWT's subject can be as long as its provider likes.
@@ -40,6 +40,11 @@ impl Draft {
     /// Those of a load's files, if its sender has listed them all.
     pub(super) fn loaded_graphs(&self) -> Option<Vec<GraphTarget>> {
         self.effect.note.as_ref().filter(|note| !note.has_more_graphs).map(|note| note.graphs.clone())
+    }
+
+    /// Those that a load's files may change.
+    pub(super) fn loaded_targets(&self) -> impl Iterator<Item = GraphTarget> + use<> {
+        self.loaded_graphs().unwrap_or_else(|| vec![GraphTarget::All]).into_iter()
     }
 
     pub(super) fn note_clears(&mut self, clears: &[GraphTarget]) {
@@ -89,7 +94,7 @@ impl Sequencer {
             &Write { terms, looked_up_at: Commit::MAX, ..Write::default() },
             None,
             None,
-            None,
+            Remarks::default(),
             draft,
         )? {
             Outcome::Committed { ids, .. } => Ok(ids[0]),

@@ -16,7 +16,7 @@ fn a_key_cannot_slip_between_the_files_and_the_sequencer() {
     };
     let (filed, mut times_known) = (Filed::NotThrough(1), 0);
     for number in 0..10_000 {
-        sequencer.decide(Key::new(number), (&keyed(number), None), None, 0).unwrap();
+        sequencer.decide(Key::new(number), (&keyed(number), Remarks::default()), None, 0).unwrap();
         let is_known = sequencer.earlier_commit(Key::new(u128::MAX), &keyed(0), Some(filed))
             == Some((2, Outcome::KeyRepeated { commit: 2 }));
         assert_ne!(is_known, sequencer.is_out_of_date(filed), "after {number}");

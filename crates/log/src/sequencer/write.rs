@@ -8,8 +8,7 @@ use rustc_hash::FxHashSet;
 use super::idle::may_be_stored;
 use super::{Draft, Sequencer, Verdict};
 use crate::CommitNote;
-use crate::loads::LoadOutcome;
-use crate::record::{Idle, Outcome, ShardEvent, SizeBound, Write};
+use crate::record::{Idle, Outcome, Remarks, ShardEvent, SizeBound, Write};
 
 /// Refuses what would otherwise end up in an index: a slot without a term, or a second id for a value.
 pub(super) fn check(write: &Write) -> Result<()> {
@@ -39,7 +38,7 @@ impl Sequencer {
         write: &Write,
         bound: Option<SizeBound>,
         hidden: Option<&[Id]>,
-        idle: Option<&Idle>,
+        Remarks { idle, turn }: Remarks<'_>,
         draft: &mut Draft,
     ) -> Verdict {
         let buckets = Vec::from_iter(write.terms.iter().map(|term| self.state.layout.bands.bucket(term)));
@@ -68,11 +67,8 @@ impl Sequencer {
         {
             return Err(Outcome::Conflict);
         }
-        if self.claim.holds_back(write, resolve, &self.state.layout.loads, draft.effect.time_ms) {
-            return Err(Outcome::Load(LoadOutcome::Wait(
-                "a large update that reads these triples has its turn".into(),
-            )));
-        }
+        self.claim.let_write_pass(write, turn, resolve, &self.state.layout, draft.effect.time_ms)?;
+        self.claim.note_commit(turn, draft.effect.time_ms);
 
         let clears = Vec::from_iter(self.delivered_clears(write));
 

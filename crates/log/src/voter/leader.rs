@@ -265,7 +265,7 @@ impl Voter {
 
     fn decide(&mut self, append: &Append, filed: Option<Filed>, waited: Duration) -> Result<Answer> {
         let Append { term, request, sent_after, record: authored } = append;
-        let (record, found_since, idle) = authored.unwrapped();
+        let (record, found_since, remarks) = authored.unwrapped();
         if !self.can_propose() || *term != self.raw.raft.term {
             return Ok(Answer::Now(AppendReply::NotTaken));
         }
@@ -338,7 +338,7 @@ impl Voter {
         Ok(
             match leader.sequencer.decide_if_it_fits(
                 *request,
-                (record, idle),
+                (record, remarks),
                 provenance,
                 leader.time_ms(),
                 room,
@@ -353,7 +353,7 @@ impl Voter {
                     Answer::After(through, outcome)
                 }
                 // The writer will wait for the shards to apply that commit.
-                Decision::Answer(outcome @ Outcome::StaleLookup { at_least }) if idle.is_some() => {
+                Decision::Answer(outcome @ Outcome::StaleLookup { at_least }) if remarks.idle.is_some() => {
                     Answer::After(at_least, outcome)
                 }
                 Decision::Answer(outcome) => Answer::Now(AppendReply::Done(outcome, news)),

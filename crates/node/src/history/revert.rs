@@ -19,7 +19,7 @@ use hexad_store::Change;
 use tokio::time::Instant;
 
 use super::Changes;
-use crate::write::{Part, Spool, Step};
+use crate::write::{Part, Spool, Step, Turn};
 use crate::{Node, WriteRequest};
 
 /// A quad and its pattern are copied into a write, a record and a message.
@@ -61,8 +61,9 @@ impl Undone {
 impl Node {
     /// Only after [`Error::Timeout`] may a failed revert have taken effect.
     pub async fn revert(self: &Arc<Self>, request: &RevertRequest) -> Result<Commit> {
+        let turn = Turn::default();
         for _ in 0..ATTEMPTS_MAX {
-            match self.try_revert(request).await {
+            match self.try_revert(request, &turn).await {
                 Ok(Some(commit)) => return Ok(commit),
                 Ok(None) => {}
                 // Its own first sending may be the later commit.
@@ -106,7 +107,7 @@ impl Node {
     }
 
     /// `None` if a write that came meanwhile may have changed the same quads.
-    async fn try_revert(self: &Arc<Self>, request: &RevertRequest) -> Result<Option<Commit>> {
+    async fn try_revert(self: &Arc<Self>, request: &RevertRequest, turn: &Turn) -> Result<Option<Commit>> {
         let RevertRequest { commit: number, key, ref rights, ref client, deadline, .. } = *request;
         let latest = self.permitted_snapshot(deadline).await?;
         let commit = self.commit_to_revert(number, latest).await?;
@@ -124,7 +125,7 @@ impl Node {
             if spooled.is_none()
                 && !(quads <= self.logged_quads_max() && memory.try_resize(quads * QUAD_BYTES))
             {
-                let spool = Spool::open_indivisible(self, deadline).await?;
+                let spool = Spool::open_indivisible(self, turn.clone(), deadline).await?;
                 let step = spool.new_step();
                 spooled = Some((spool, step));
             }
@@ -174,6 +175,7 @@ impl Node {
             key,
             author: Some(client.clone()),
             reverts: Some(commit),
+            turn: turn.owner(),
             reads: Some(Reads { snapshot: latest.commit, patterns: undone.added_to(patterns) }),
             ..WriteRequest::new(deadline)
         };

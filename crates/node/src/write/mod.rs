@@ -28,7 +28,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 pub(crate) use self::dictionary::Dictionary;
 use self::dictionary::Found;
 pub(crate) use self::held_back::HeldBack;
-pub(crate) use self::large::{GraphTally, Numbering};
+pub(crate) use self::large::{GraphTally, Numbering, Sender, Turn};
 pub use self::large::{Part, Spool, StagedWrite, Step};
 pub use self::request::{Placeholders, WriteRequest};
 pub use self::steps::WriteSteps;
@@ -132,7 +132,10 @@ impl Node {
                 };
                 idle = Some(Box::pin(search.idle_part_of(&write)).await?);
             }
-            let record = record(request, write, hidden.clone()).with_idle(idle).found_since(erased_at);
+            let record = record(request, write, hidden.clone())
+                .with_idle(idle)
+                .in_turn(request.turn)
+                .found_since(erased_at);
             let record = self.write_by(record, request, Some(Vec::new()));
             let began = Instant::now();
             let outcome = self.log().append(record, request.deadline).await?;

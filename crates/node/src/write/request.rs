@@ -32,6 +32,8 @@ pub struct WriteRequest {
     pub author: Option<String>,
     /// The commit that it undoes.
     pub reverts: Option<hexad_model::Commit>,
+    /// The [turn](hexad_log::Record::InTurn) in which it is sent.
+    pub turn: Option<hexad_log::LoadId>,
     pub deadline: Instant,
 }
 
@@ -50,6 +52,7 @@ impl WriteRequest {
             size_bound: None,
             author: None,
             reverts: None,
+            turn: None,
             deadline,
         }
     }

@@ -6,6 +6,7 @@
 //!
 //! ```text
 //! session   the open load
+//! turn      holding rivals back after a conflict
 //! room      its part of the disk
 //! terms     their ids
 //! left_out  the deletes that must not be stored
@@ -23,6 +24,7 @@ mod session;
 mod staged;
 mod tallies;
 mod terms;
+mod turn;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -40,6 +42,7 @@ use self::session::{AbortOnDrop, Session};
 pub use self::staged::StagedWrite;
 pub(crate) use self::tallies::GraphTally;
 pub(crate) use self::terms::Numbering;
+pub(crate) use self::turn::Turn;
 use super::{Placeholders, resolve};
 use crate::Node;
 use crate::load::load_folder;
@@ -64,6 +67,13 @@ pub struct Spool {
     clears: Vec<(usize, GraphTarget)>,
 }
 
+/// What a large write is told by its request.
+#[derive(Clone, Default)]
+pub(crate) struct Sender {
+    pub numbering: Numbering,
+    pub turn: Turn,
+}
+
 /// Some deletes and inserts, whose ids are real ones or placeholders from `terms`.
 #[derive(Default)]
 pub struct Part {
@@ -83,36 +93,35 @@ pub struct Step {
 impl Spool {
     /// Waits for the node's turn, and opens a load.
     pub async fn open(node: &Arc<Node>, deadline: Instant) -> Result<Self> {
-        Self::open_beside(node, 0, Numbering::All, deadline).await
+        Self::open_beside(node, 0, Sender::default(), deadline).await
     }
 
     /// As [`Spool::open`], for a request that holds so much of the query memory. To wait for that would be in vain.
     pub(crate) async fn open_beside(
         node: &Arc<Node>,
         held_bytes: usize,
-        numbering: Numbering,
+        sender: Sender,
         deadline: Instant,
     ) -> Result<Self> {
-        Self::open_within(node, held_bytes, node.settings().spill_bytes_max, numbering, deadline).await
+        Self::open_within(node, held_bytes, node.settings().spill_bytes_max, sender, deadline).await
     }
 
     /// As [`Spool::open`], for a write that its sender cannot split. It may take a part of the free disk.
-    pub async fn open_indivisible(node: &Arc<Node>, deadline: Instant) -> Result<Self> {
+    pub(crate) async fn open_indivisible(node: &Arc<Node>, turn: Turn, deadline: Instant) -> Result<Self> {
         let share_bytes = node.env().disk.checked_free_bytes() / FREE_DISK_PARTS;
         let bytes_max = share_bytes.max(node.settings().spill_bytes_max);
-        Self::open_within(node, 0, bytes_max, Numbering::All, deadline).await
+        Self::open_within(node, 0, bytes_max, Sender { numbering: Numbering::All, turn }, deadline).await
     }
 
     async fn open_within(
         node: &Arc<Node>,
         held_bytes: usize,
         bytes_max: u64,
-        numbering: Numbering,
+        sender: Sender,
         deadline: Instant,
     ) -> Result<Self> {
         // Boxed, or the server's futures are nested too deeply for the compiler.
-        let session =
-            AbortOnDrop(Arc::new(Session::open(node, held_bytes, numbering, deadline).boxed().await?));
+        let session = AbortOnDrop(Arc::new(Session::open(node, held_bytes, sender, deadline).boxed().await?));
         let (disk, path) = (node.env().disk.clone(), load_folder(session.0.load).join("lists"));
         let create = move || ListFile::create(Room::measure(&disk, bytes_max)?, path);
         let file = Arc::new(node.env().tasks.blocking(create).await.map_err(blame_node)?);

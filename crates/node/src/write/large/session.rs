@@ -12,6 +12,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::terms::{Absent, Numbering};
+use super::{Sender, Turn};
 use crate::Node;
 use crate::load::Call;
 
@@ -37,7 +38,9 @@ pub(super) struct Session {
     /// See [`LeftOut::note`](super::left_out::LeftOut::note).
     pub idle: Mutex<FxHashSet<Quad>>,
     _heartbeat: Task<()>,
-    _turn: OwnedSemaphorePermit,
+    pub turn: Turn,
+    /// A node runs one large write at a time.
+    pub place: Arc<OwnedSemaphorePermit>,
 }
 
 /// Waits for a part of the query memory. Beside the request's own query, or others', it takes less, down to half of that.
@@ -60,16 +63,21 @@ impl Session {
     pub async fn open(
         node: &Arc<Node>,
         held_bytes: usize,
-        numbering: Numbering,
+        Sender { numbering, turn }: Sender,
         deadline: Instant,
     ) -> Result<Self> {
         let (env, log) = (node.env(), node.log());
         let room = async {
-            let turn = node.large_write_turn.clone().acquire_owned().await.expect("it is never closed");
-            Ok::<_, Error>((turn, reserve(&env.memory, held_bytes).await?))
+            let place = match turn.place() {
+                Some(place) => place,
+                None => {
+                    node.large_write_turn.clone().acquire_owned().await.expect("it is never closed").into()
+                }
+            };
+            Ok::<_, Error>((place, reserve(&env.memory, held_bytes).await?))
         };
         let busy = |_| Error::Overloaded("this node is busy with another large update".into());
-        let (_turn, memory) = timeout_at(deadline - LAST_TRY_MARGIN, room).await.map_err(busy)??;
+        let (place, memory) = timeout_at(deadline - LAST_TRY_MARGIN, room).await.map_err(busy)??;
 
         let load = take(node, LoadRecord::Open { token: env.random.u64() }, deadline).await?;
         let own_node = node.clone();
@@ -89,7 +97,8 @@ impl Session {
             absent: Absent::new(node),
             idle: Mutex::default(),
             _heartbeat,
-            _turn,
+            turn,
+            place,
         };
         take(node, LoadRecord::Step(load, LoadStep::PinHubs(Vec::new())), deadline).await?;
         session.layout = session.current_layout().await?.1;

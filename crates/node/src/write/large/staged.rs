@@ -417,7 +417,7 @@ impl StagedWrite {
                 true => Record::LargeWrite(write.clone(), changes),
                 false => Record::LargeWriteWith(write.clone(), changes, provisos.clone()),
             };
-            let record = node.write_by(record.with_idle(idle), request, graphs);
+            let record = node.write_by(record.with_idle(idle).in_turn(session.turn.owner()), request, graphs);
             let reason = match node.log().append(record, deadline).await {
                 Ok(Outcome::Load(LoadOutcome::Committed(commit))) => {
                     turn.into_iter().for_each(|mut turn| *turn = Some((commit, tokio::time::Instant::now())));
@@ -453,6 +453,7 @@ impl StagedWrite {
                 }
                 Ok(Outcome::Conflict) => {
                     drop(turn);
+                    session.turn.keep(session);
                     rechecks += 1;
                     if rechecks <= RECHECKS_MAX && self.bring_forward(&mut write).await? {
                         provisos.hidden = node.may_hide_conflicts(request).then(Vec::new);
