@@ -149,8 +149,10 @@ impl AllLists {
             .await?;
 
         let (mut files, mut counts) = (BTreeMap::<_, Vec<_>>::new(), ChangeCounts::default());
-        for (shard, order, names, more) in sorted.into_iter().filter(|(_, _, names, _)| !names.is_empty()) {
-            files.entry(shard).or_default().extend(names);
+        for (shard, order, names, more) in sorted {
+            if !names.is_empty() {
+                files.entry(shard).or_default().extend(names);
+            }
             if order == Order::Spo {
                 counts = ChangeCounts {
                     deletes: counts.deletes + more.deletes,
