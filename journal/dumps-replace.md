@@ -26,7 +26,8 @@ An empty dump stands in for no dump with data, even of its own cluster, and anyt
 - One more comment in a file, and one call. Standard output has no such line, since the shell has emptied that file before hexad runs.
 - One file is kept at the first dump by this version, and after each restore or recovery that drops the old dump's commit. Two clusters that take turns at one name keep a file each time, with a warning.
 - A cluster that has deleted nearly everything still replaces its own dump. That is its present state.
-- The old file is read just before the rename. Two clusters whose dumps end between those two calls can still replace each other's.
+- At first the old file was read just before the rename, and two clusters whose dumps ended between those calls could replace each other's. Now the two files swap names in one call, and the old one is judged afterwards, under a name that no other dump takes.
+  A dump that is killed meanwhile leaves that file behind. A file system that cannot swap, such as NFS, leaves the name free for a moment.
 
 ## The other exports
 

@@ -13,6 +13,7 @@ use hexad_model::{Error, Result, Timeline};
 use oxrdfio::RdfFormat;
 use parking_lot::Mutex;
 
+use super::take_name::take_name;
 use super::{ExportOptions, Exported, compress, export};
 use crate::cluster::{Cluster, Connection};
 use crate::command::interruptibly;
@@ -130,29 +131,33 @@ fn dump_to_file(cluster: &Cluster, options: &ExportOptions, path: &Path) -> Resu
     append(&dump_ends(exported.quads))?;
     let file = file.into_inner();
     file.as_file().sync_all().map_err(failed)?;
-    // The name may well be meant for this dump, so the command goes through. Another may have written there meanwhile.
-    let is_taken = path.try_exists().map_err(failed)? && path.metadata().map_err(failed)?.len() > 0;
-    if is_taken && let Err(held) = stands_in_for(&exported, &cluster.layout().timeline, path) {
-        let kept = path.with_added_extension(format!("replaced-{:08x}", rand::random::<u32>()));
-        std::fs::rename(path, &kept).map_err(failed)?;
-        eprintln!("warning: {name} held {held}. That file is now {}.", kept.display());
-    }
-    file.persist(path).map_err(|error| failed(error.error))?;
+    // The name may well be meant for this dump, so the command goes through. What had it is judged only once no other
+    // dump can take its place.
+    let displaced = take_name(file.into_temp_path(), path).map_err(failed)?;
     // The new name is durable only once its folder is, which may itself be new.
     hexad_runtime::sync_ancestors(path)?;
+    for old in displaced {
+        let is_empty = old.metadata().map_err(failed)?.len() == 0;
+        match stands_in_for(&exported, &cluster.layout().timeline, &old) {
+            Err(held) if !is_empty => {
+                eprintln!("warning: {name} held {held}. That file is now {}.", old.display())
+            }
+            _ => std::fs::remove_file(old).map_err(failed)?,
+        }
+    }
     Ok(exported)
 }
 
 /// Whether a new dump makes a file needless. If not, the error says what that holds.
 fn stands_in_for(new: &Exported, timeline: &Timeline, old: &Path) -> Result<(), &'static str> {
-    // This takes long, and another dump may take the name meanwhile. So the head is read after it.
-    let is_as_written = has_only_its_own_lines(old).unwrap_or(false);
     match head_of(old) {
         None => Err("other data than a dump"),
         Some(DumpHead { is_empty: true, .. }) => Ok(()),
         Some(_) if new.quads == 0 => Err("a dump with data, and the new one is empty"),
         Some(DumpHead { commit: None, .. }) => Err("a dump that does not name its commit"),
-        Some(_) if !is_as_written => Err("a dump that has been added to or cut"),
+        Some(_) if !has_only_its_own_lines(old).unwrap_or(false) => {
+            Err("a dump that has been added to or cut")
+        }
         Some(DumpHead { commit: Some(commit), .. }) if timeline.leads_through(commit, new.commit) => Ok(()),
         Some(_) => Err("a dump of another cluster, or of a commit that the new one lacks"),
     }

@@ -8,6 +8,7 @@
 
 pub(crate) mod backup;
 pub(crate) mod dump;
+mod take_name;
 
 use std::fmt::Write;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
