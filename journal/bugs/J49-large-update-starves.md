@@ -16,6 +16,19 @@
 - Those that waited filled the node's memory for requests, so that writes to other graphs got 429s. They now have a quarter of that pool, and those beyond it get the 429. A first attempt changed nothing, since an update tries again after any overload and so went on waiting. Test: `fixed/J49-held-writers-leave-room.py`.
 
 **A further remainder,** found when the controls of the tests below failed too. The leader measures an attempt from the opening of its load, and waits at most 5 s for the next. But a load opens only once the changes outgrow a record.
-An aggregate or a `SERVICE` does its work before that. With default settings, an `INSERT` from a `GROUP BY` that takes 13 s got a 409 after 48 s, beside ten small writes a second. The write would have to tell the leader how long it ran. [A patch](../variants/turn-after-a-slow-start.patch) has the leader tell that from the age of the write's snapshot instead. It compiles, and has not been run against the script.
+An aggregate or a `SERVICE` does its work before that. With default settings, an `INSERT` from a `GROUP BY` that takes 13 s got a 409 after 48 s, beside ten small writes a second. The write would have to tell the leader how long it ran. A patch had the leader tell that from the age of the write's snapshot instead. It was never run, and the second fix has replaced it.
 
-**Expected to fail:** `J49-update-with-a-slow-start.py`, `J49-long-update-gets-no-turn.py` and `J49-large-update-beside-large-updates.py`.
+## The second fix: the sender says that it is still trying
+
+Every remainder came from the leader guessing how long the next attempt would take, and which write was the owner's. From format 17 on it guesses neither.
+After its first conflict, the node reminds the leader twice a second, and marks each further attempt as being in that turn. The turn ends with such a commit, after 3 s without a reminder, or after 50 s.
+Since the owner is known, loads and other large updates can wait too, and an update that has shrunk does not wait for itself.
+
+A node runs one large write at a time. A rival that took that place between two attempts would wait for the turn, and the turn's owner for the place. So the owner keeps it.
+
+**What is left.** An attempt of over 50 s gets no turn. Either it starves or the writers of what it reads pass their default timeout of 60 s, and they were there first.
+If a split or a purge begins to wait during a turn, the owner cannot open its load while a rival that waits holds one open. Both then wait until the turn ends. That was found by reading, and has no test.
+
+**Cost.** Writers can wait for 50 s, where it was 30. Loads and large updates wait if they write any graph that is read, whatever the predicate.
+
+**Tests.** `tests/known_bugs/fixed/J49-*`. Two of them were expected to fail, and those beside loads and of over 30 s are new. `J49-long-update-gets-no-turn.py` is still expected to fail. Its attempt lasted just over 50 s with the wait for its rival, and now lasts 54, so that no race decides.

@@ -45,3 +45,37 @@ The rule would be: after a purge, a removal is left out if its quad, or its grap
 A limited token's large update has a further obstacle, which is the same under any rule: whether its deletes were left out must not show in its counts, its conflicts or its list of commits.
 
 So R6 stays. It stores only what a request has sent again after the purge, and a second purge erases that. Both fixes so far traded it for something worse.
+
+## The fourth design, built
+
+The sections above describe format 16. From format 17 on the rule is: **after a purge, only an insert stores a term or a value.**
+
+The third design failed on one assumption: that an answer which must still hold at the commit has to be a read, which can conflict. It need not.
+The shards vouch for one commit, and the leader for the inserts since. If it has a doubt, it answers as it does for a stale look-up of a term. The node then asks the shards again, and the update does not run again.
+So no `DELETE DATA` can conflict, and a limited token sees nothing but time. The record holds the erased value, but only on its way to the leader. The entry does not.
+
+| case | what happens now |
+| --- | --- |
+| a number or a date | The subject's shard says whether any of its layers has an insert of that quad, whatever hides it. Only if none has is the tombstone left out. So a delete that a revert could collide with is always stored, which the second fix got wrong. |
+| a graph's name, where tokens are limited | It gets no id. The list of commits names no empty graph that a write only removes from, whether or not its name has an id, so S20 stays closed. If the name has an id, the clear still goes to the shards, and so still stops a revert. |
+| a large update's unknown terms | Their deletes stay in its lists, under ids that have the terms' own buckets. They are sorted and counted like the others, and only not written. If a term gets an id before the commit, the lists are sorted again. |
+| that of a limited token, or one with three conflicts | The same. Neither the counts, the rules on missing sources, the list of commits nor the number of attempts depend on what was left out. |
+| a write that keeps going stale beside loads | It numbers only what it inserts, and otherwise tries until its timeout. |
+
+A large update now looks its absent terms up just before it sorts. So it [no longer conflicts with itself](large-update-conflicts-with-itself.md), in either format.
+
+**What is left.** Rather than fail, an update still stores what it names in these cases. A second purge erases that.
+
+- A large one names more unknown terms than fit half a record as hashes, or its memory, or more idle numbers and dates than fit a quarter of a record. Only the excess is stored, unless the record is still too large.
+- Other writes insert the very terms or triples that a large one deletes, and have made it sort again three times.
+- Tokens are limited to graphs, and one update writes to more than 1,021 graphs. The list of commits then comes from what the shards have stored, so each name needs an id.
+- The cluster is still in format 16, or the purge has not yet returned.
+
+**Options that lost.** To list a graph if any kept snapshot has it would read all of a shard where runs have too many graphs to list. To hold rivals back by the hashes of the absent terms would end the second case, but a token could tell from its wait that a term is absent.
+
+**Cost,** only in a cluster that has been purged. A delete of a number or a date asks one replica more, after the look-up of its terms. Where tokens are limited, so does any delete from a named graph, and a `DROP` asks the shards until one has a triple of the graph.
+So the `DROP` of an empty graph whose name has an id needs every shard. `hexad log` does not name such a graph, and a limited token does not see that commit. Beside hundreds of loads, a delete of unknown terms can time out where it used to number them.
+
+**A wrong guess.** The counts seemed independent of what was left out, but a shard without any file lost its count. The test of a limited token's guesses found that.
+
+**Tests.** history: `idle_deletes`. replicas: `a_delete_that_was_idle_at_first_takes_what_is_inserted_before_its_commit`, which inserts at each of the delete's waits. `tests/known_bugs/fixed/R6-*`.

@@ -15,7 +15,8 @@ The tables further down give the state at 7c73128f. These rows replace theirs.
 | X21, `SERVICE SILENT` | [Two rules, and `allow-loss`](../missing-sources.md). |
 | X2 | [Only listed uses of `LANG` in a delete](../language-tags-in-deletes.md). |
 | J22, pages by `BNODE` | [A `LIMIT` alone is a page](../every-limit-is-a-page.md). |
-| R6 | Not ended: [a fix was built, and undone](R6-delete-stores-erased-text.md#the-second-fix-undone). |
+| R6 | From format 17 on, [only an insert stores a term or a value](R6-delete-stores-erased-text.md#the-fourth-design-built), except beyond three limits. |
+| J49 | [A turn lasts while its sender tries again](J49-large-update-starves.md#the-second-fix-the-sender-says-that-it-is-still-trying), for up to 50 s. |
 | J31, I26, I27; `@EN`, two spellings, `INF` | [One strict rule](J31-probe-gets-a-429.md), [codings](compressed-answer-of-a-service.md), and [no binding that may be respelled](../terms-sent-to-a-service.md). |
 | all that was "in format 15" | [Nothing serves in it](../serving-only-from-format-16.md). |
 | a lagging zone short of disk; the log's leads; seeds 54, 55 and 95 | [Entries go only behind the base](../discarding-only-behind-the-base.md). Three losses were reproduced. The seeds were [the test's fault](../replaced-tests.md). |

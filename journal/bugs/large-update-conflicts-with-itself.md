@@ -17,3 +17,5 @@
 
 **Tried and undone** (7300cb16): numbering every term after a conflict that leaves time for fewer than four more attempts. That test passed.
 But such an update then stored erased text again after one conflict, which is worse than a 409. And the independent test of the guards still got the 409 from an update that took 16 of its 40 s, which has no second attempt.
+
+**Ended** by [R6's fourth design](R6-delete-stores-erased-text.md#the-fourth-design-built). An update looks its absent terms up before it sorts, so its own inserts cost no attempt. The slow script is now in `tests/known_bugs/fixed`.

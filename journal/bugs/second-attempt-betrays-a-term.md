@@ -12,3 +12,5 @@ To overlook the terms that the update itself has numbered would lose a delete, s
 **Test.** `tests/known_bugs/fixed/R6-second-attempt-betrays-a-term.py`.
 
 **Cost.** Such a client's large update stores erased text again if it names it. `tests/known_bugs/R6-limited-delete-stores-erased-text.py` is expected to fail. To have both, the deletes that are left out would have to wait on disk with their text, and be staged later without a new attempt.
+
+**Ended** from format 17 on, in about that way: see [R6's fourth design](R6-delete-stores-erased-text.md#the-fourth-design-built). Both scripts now hold.

@@ -1,0 +1,13 @@
+#!/usr/bin/env python3
+"""A large update that takes over 50 s must get its turn. The first attempt is shorter, which only saves time."""
+from itertools import chain, repeat
+
+from harness import main
+from rivals import LARGE_PART, SLOW_PART, SMALL_RIVAL, expect_a_turn
+
+
+def case(cluster):
+    expect_a_turn(cluster, f"{LARGE_PART}; {SLOW_PART}", SMALL_RIVAL, chain([10], repeat(44)), timeout=70)
+
+
+main(case)
