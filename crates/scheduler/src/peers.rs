@@ -563,10 +563,9 @@ impl Peers {
                 } else if pings_left > 0 {
                     self.watch(*node, peer, timeout, slow_peers);
                     pings_left -= usize::from(peer.pinged_at.is_some());
-                } else {
-                    return peer.ping_ended_at.is_none_or(|at| at.elapsed() < SLOWNESS_KEPT);
                 }
-                true
+                let is_news = peer.ping_ended_at.is_none_or(|at| at.elapsed() < SLOWNESS_KEPT);
+                is_news || condition.is_down || peer.pinged_at.is_some() || peer.record.is_shunned()
             });
             found.into_iter().map(|(node, condition, _)| (node, condition)).collect()
         };
@@ -804,6 +803,33 @@ mod tests {
                 slow_and_pinged_after(SLOWNESS_KEPT * 3 / 4).await,
                 (2 * SLOW_PINGS_PER_QUERY, SLOW_PINGS_PER_QUERY)
             );
+        });
+    }
+
+    #[test]
+    fn peers_that_were_slow_for_minutes_are_used_again_within_seconds_of_their_recovery() {
+        sim::run(1, async |world| {
+            let (peers, lag) = (start(&world, 1), Arc::new(Mutex::new(TIMEOUT_MAX)));
+            (1..=399).for_each(|node| peers.env().net.set_address(node, "anywhere"));
+            for node in 2..=51 {
+                let (env, lag) = (world.start(node), lag.clone());
+                Peers::start(&env, &Scheduler::new(&env))
+                    .report_health(move || Health { lag: *lag.lock(), ..Health::GOOD });
+                peers.check(node);
+            }
+            let slow_after = async |time: Duration| {
+                for _ in 0..time.div_duration_f64(TIMEOUT_MIN) as u32 {
+                    sleep(TIMEOUT_MIN).await;
+                    peers.troubled(Class::default());
+                }
+                peers.troubled(Class::default()).len()
+            };
+            assert_eq!(slow_after(SLOWNESS_KEPT).await, 50);
+            slow_after(30 * SLOWNESS_KEPT).await;
+            (2..=51).for_each(|node| peers.check(node));
+            assert_eq!(slow_after(TIMEOUT_MAX).await, 50);
+            *lag.lock() = Duration::ZERO;
+            assert_eq!(slow_after(SLOWNESS_KEPT).await, 0);
         });
     }
 
