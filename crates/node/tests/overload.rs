@@ -35,13 +35,17 @@ impl AnswerSink for Discard {
 }
 
 async fn loaded(world: &World) -> TestCluster {
-    let (cluster, mut triples) = (TestCluster::start(world, NODES).await, Vec::new());
+    loaded_on(world, NODES).await
+}
+
+async fn loaded_on(world: &World, nodes: NodeId) -> TestCluster {
+    let (cluster, mut triples) = (TestCluster::start(world, nodes).await, Vec::new());
     for from in 0..SUBJECTS {
         let edge = |step| [format!("<x:{from}"), "<x:p".into(), format!("<x:{}", (from + step) % SUBJECTS)];
         triples.extend((1..=DEGREE).map(edge));
     }
     cluster.insert(1, &triples).await.unwrap();
-    (1..=NODES).for_each(|node| world.set_slowness(node, SLOWNESS));
+    (1..=nodes).for_each(|node| world.set_slowness(node, SLOWNESS));
     cluster
 }
 
@@ -708,6 +712,76 @@ fn nodes_that_join_or_retire_at_seven_tenths_of_the_top_rate_cost_no_error() {
                 }
             };
             at_peak(&cluster, 70, &Vec::from_iter(1..NODES), change).await;
+        });
+    }
+}
+
+/// Clients that send a slow request again, which can triple the load just when there is no room for it.
+mod impatient_clients {
+    use std::cell::RefCell;
+    use std::collections::BTreeMap;
+    use std::pin::pin;
+
+    use tokio::time::timeout;
+
+    use super::*;
+
+    const NODES: NodeId = 39;
+    /// Two zones serve a little under 1,000.
+    const RATE: u32 = 850;
+
+    /// Does what `hexad bench --failover 0.5` does.
+    struct Balancer<'a> {
+        cluster: &'a TestCluster,
+        shunned_until: RefCell<BTreeMap<NodeId, Instant>>,
+    }
+
+    impl Balancer<'_> {
+        async fn ask(&self, number: usize, spare_tries: u32) -> Result<()> {
+            let is_open = |node: &NodeId| self.shunned_until.borrow().get(node) <= Some(&Instant::now());
+            let (open, random) = (Vec::from_iter((1..=NODES).filter(is_open)), self.cluster.world.random());
+            let entry = [random.choose(&open).copied().unwrap_or(number as NodeId % NODES + 1)];
+            let mut first = pin!(ask_as(self.cluster, &entry, number, (random.u64() % 301).to_string()));
+            if spare_tries == 0 {
+                return first.await.result;
+            }
+            if let Ok(outcome) = timeout(SECOND / 2, &mut first).await {
+                return outcome.result;
+            }
+            self.shunned_until.borrow_mut().insert(entry[0], Instant::now() + 10 * SECOND);
+            tokio::select! {
+                biased;
+                Outcome { result: Ok(()), .. } = first => {
+                    self.shunned_until.borrow_mut().remove(&entry[0]);
+                    Ok(())
+                }
+                second = Box::pin(self.ask(number, spare_tries - 1)) => second,
+            }
+        }
+    }
+
+    #[test]
+    fn the_backlog_of_a_zone_that_is_cut_off_drains_although_some_shards_are_nearly_full() {
+        sim::run(1, async |world| {
+            let cluster = loaded_on(&world, NODES).await;
+            let busy = (1..=NODES).filter(|node| (node - 1) / 3 % 3 == 1);
+            busy.for_each(|node| world.set_slowness(node, 2 * SLOWNESS));
+            let balancer = Balancer { cluster: &cluster, shunned_until: RefCell::default() };
+            let queries = (0..RATE * 12).map(async |number| {
+                sleep(SECOND * number / RATE).await;
+                let began = Instant::now();
+                balancer.ask(number as usize, 2).await.map(|()| began.elapsed())
+            });
+            let cut = async {
+                sleep(3 * SECOND).await;
+                let zone = cluster.leader().unwrap() % 3;
+                (1..=NODES).filter(|node| node % 3 == zone).for_each(|node| world.isolate(node));
+            };
+            let outcomes = tokio::join!(biased; join_all(queries), cut).0;
+            let waits: Vec<_> = outcomes.into_iter().collect::<Result<_>>().unwrap();
+            let last_seconds = &waits[8 * RATE as usize..];
+            let late = last_seconds.iter().filter(|&&wait| wait > SECOND / 2).count();
+            assert!(late < last_seconds.len() / 100, "{late} were late five seconds after the cut");
         });
     }
 }

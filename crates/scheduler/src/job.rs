@@ -206,6 +206,11 @@ impl Job {
         Duration::from_nanos(self.service_ns.load(Relaxed))
     }
 
+    /// The CPU time of its own morsels.
+    pub(crate) fn own_service(&self) -> Duration {
+        Duration::from_nanos(self.unreported_ns.load(Relaxed))
+    }
+
     /// How long the query has waited for cores so far, on all nodes. Waits that overlapped count once at most.
     pub(crate) fn waited(&self) -> Duration {
         (self.waited_before + Duration::from_nanos(self.waited_ns.load(Relaxed))).min(self.arrived.elapsed())

@@ -12,9 +12,15 @@
 //! Within a class the oldest query goes first. Under a backlog queries then finish one after another, and free
 //! their memory, where taking turns would make all of them late. It also means that a query waits only once:
 //! by its second stage it is older than those that are still waiting for their first.
+//!
+//! Hundreds of clients have a query or two each, so the same must hold among them. A level's small jobs, of clients that
+//! have only a few, form one *line*, and a class whose turn has come swaps places with an older query in that line. No level
+//! gains or loses a turn by that. A request that its client sends again, because the first is slow, then waits behind
+//! the first, and is cancelled before it has cost much.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::replace;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,8 +29,8 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::tuning::{CROWD_MIN, LEVEL_FACTOR, MORSEL, STEERING_MARGIN};
-use crate::{Class, ClientKey};
+use crate::tuning::{CROWD_MIN, LEVEL_FACTOR, LINE_SERVICE_MAX, LINE_WAITERS_MAX, MORSEL, STEERING_MARGIN};
+use crate::{Class, ClientKey, Job};
 
 /// A job that waits for the disk keeps its thread, and each thread takes a megabyte or two that no pool accounts for.
 const DISK_WAITS_PER_CORE: usize = 3;
@@ -39,6 +45,8 @@ struct State {
     /// Those with waiters, and the others, in order. There may be thousands, so no morsel looks through them.
     waiting: BTreeSet<Turn>,
     resting: BTreeSet<Turn>,
+    /// For each rank, the oldest waiter of each class, if that may pass and the class has few.
+    lines: BTreeMap<Rank, BTreeMap<WaiterKey, ClientKey>>,
     /// For each rank that has waiters, how many classes they are in.
     ranks: BTreeMap<Rank, u32>,
     /// A class that wakes up starts from here, so that being idle earns no credit. It is at least the weighted service of
@@ -85,6 +93,8 @@ struct ClassQueue {
 struct WaiterKey {
     query_arrived: Instant,
     number: u64,
+    /// Whether it passes other clients' younger queries.
+    may_pass: bool,
 }
 
 /// The right to compute on one core, or a request for it. Dropping it gives up either.
@@ -109,6 +119,7 @@ impl RunQueue {
             classes: FxHashMap::default(),
             waiting: BTreeSet::new(),
             resting: BTreeSet::new(),
+            lines: BTreeMap::new(),
             ranks: BTreeMap::new(),
             virtual_time: 0,
             last_number: 0,
@@ -118,7 +129,8 @@ impl RunQueue {
     }
 
     /// Joins the queue at once. Await [`Permit::granted`] before computing.
-    pub fn request(self: &Arc<Self>, class: Class, query_arrived: Instant) -> Permit {
+    pub fn request(self: &Arc<Self>, job: &Job) -> Permit {
+        let (class, may_pass) = (job.class(), job.own_service() < LINE_SERVICE_MAX);
         let mut permit = Permit {
             queue: self.clone(),
             class,
@@ -133,8 +145,10 @@ impl RunQueue {
             return permit;
         }
         state.last_number += 1;
-        let (key, (sender, receiver)) =
-            (WaiterKey { query_arrived, number: state.last_number }, oneshot::channel());
+        let (key, (sender, receiver)) = (
+            WaiterKey { query_arrived: job.arrived, number: state.last_number, may_pass },
+            oneshot::channel(),
+        );
         state.change(class, |queue| {
             queue.waiters.insert(key, sender);
             queue.joined_at.insert(key.number, Instant::now());
@@ -199,6 +213,10 @@ impl Turn {
 }
 
 impl ClassQueue {
+    fn oldest(&self) -> Option<WaiterKey> {
+        self.waiters.keys().next().copied()
+    }
+
     fn delay(&self) -> Option<Duration> {
         Some(self.joined_at.first_key_value()?.1.elapsed())
     }
@@ -216,7 +234,11 @@ impl State {
         let was_waiting = !queue.waiters.is_empty();
         let index = if was_waiting { &mut self.waiting } else { &mut self.resting };
         index.remove(&queue.turn);
+        let line = self.lines.entry(Rank::of(class)).or_default();
+        queue.oldest().inspect(|oldest| _ = line.remove(oldest));
         let output = change(queue);
+        let in_line = queue.oldest().filter(|it| it.may_pass && queue.waiters.len() <= LINE_WAITERS_MAX);
+        line.extend(in_line.map(|oldest| (oldest, class.client)));
         let is_waiting = !queue.waiters.is_empty();
         let index = if is_waiting { &mut self.waiting } else { &mut self.resting };
         index.insert(queue.turn);
@@ -252,6 +274,18 @@ impl State {
         cost * weight * own_classes / lighter().fold(own_classes, u32::max)
     }
 
+    /// Gives the class that has the turn of `due`: itself, or that of an older query in its line, whose turn it gets instead.
+    fn swap_with_oldest(&mut self, due: Turn) -> Class {
+        let (line, own) = (&self.lines[&Rank::of(due.class())], self.classes[&due.class()].oldest());
+        let older = line.first_key_value().filter(|&(&first, _)| Some(first) < own);
+        let Some((_, &client)) = older else { return due.class() };
+        let oldest = Class { client, ..due.class() };
+        let later =
+            self.change(oldest, |queue| replace(&mut queue.turn.weighted_service, due.weighted_service));
+        self.change(due.class(), |queue| queue.turn.weighted_service = later);
+        oldest
+    }
+
     fn release(&mut self, class: Class, cost: Duration, is_overdue: bool) {
         if self.waiting.is_empty() {
             self.idle_cores += 1;
@@ -263,7 +297,8 @@ impl State {
 
         let equal_share = service.min(cost).as_nanos() / (self.waiting.len() as u128 + 1);
         let next = *self.waiting.first().expect("a charge takes no waiter away");
-        let waiter = self.change(next.class(), |queue| {
+        let served = self.swap_with_oldest(next);
+        let waiter = self.change(served, |queue| {
             let (key, waiter) = queue.waiters.pop_first().expect("the queue has a waiter");
             queue.joined_at.remove(&key.number);
             waiter
@@ -323,11 +358,14 @@ mod tests {
 
     use super::*;
 
+    fn job() -> Job {
+        Job::for_query(Class::default(), Instant::now(), Instant::now(), 1)
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_few_jobs_may_wait_for_the_disk_without_a_core() {
         let queue = RunQueue::new(1);
-        let mut permits =
-            [(); DISK_WAITS_PER_CORE + 2].map(|()| queue.request(Class::default(), Instant::now()));
+        let mut permits = [(); DISK_WAITS_PER_CORE + 2].map(|()| queue.request(&job()));
         for (turn, permit) in permits[..=DISK_WAITS_PER_CORE].iter_mut().enumerate() {
             assert!(permit.granted().now_or_never().is_some());
             assert_eq!(permit.hand_on(), turn < DISK_WAITS_PER_CORE);
@@ -340,7 +378,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_waiter_that_gives_up_loses_no_core_even_if_it_was_just_granted_one() {
         let queue = RunQueue::new(1);
-        let request = || queue.request(Class::default(), Instant::now());
+        let request = || queue.request(&job());
         let [holder, granted, waiting] = [(); 3].map(|()| request());
         tokio::time::advance(Duration::from_millis(7)).await;
         assert_eq!(queue.delays(), [(Class::default(), Duration::from_millis(7))]);

@@ -280,7 +280,7 @@ impl Scheduler {
         }
         let readiness = Arc::new(Readiness::default());
         let waker = Waker::from(readiness.clone());
-        let mut permit = queue.request(job.class(), job.arrived);
+        let mut permit = queue.request(job);
         while !must_stop() {
             job.add_wait(permit.granted().await);
             permit.is_overdue = job.is_overdue();
@@ -304,12 +304,12 @@ impl Scheduler {
                 }
                 // It joins the queue before its core is handed on, or it could never follow itself, and the
                 // oldest query would not go first. The thread then looks at its sockets and timers.
-                permit = queue.request(job.class(), job.arrived);
+                permit = queue.request(job);
                 tokio::task::yield_now().await;
             } else {
                 drop(permit);
                 readiness.wait().await;
-                permit = queue.request(job.class(), job.arrived);
+                permit = queue.request(job);
             }
         }
         None
@@ -436,6 +436,21 @@ mod tests {
         assert!(
             sim::run(0, async |world| time_beside(world, "flood", 3 * MILLISECOND).await) < 15 * MILLISECOND
         );
+    }
+
+    #[test]
+    fn like_queries_of_different_clients_finish_in_the_order_in_which_they_entered_the_cluster() {
+        sim::run(0, async |world| {
+            let (scheduler, cost) = (scheduler(&world), 18 * MILLISECOND);
+            let query = async |turn: u32| {
+                sleep(turn * MILLISECOND).await;
+                let job = job(&turn.to_string(), cost);
+                // The oldest is the last to reach this node.
+                sleep((6 - 2 * turn) * MILLISECOND).await;
+                compute(&scheduler, &job, cost).await.unwrap().div_duration_f64(cost).round()
+            };
+            assert_eq!(join_all((0..4).map(query)).await, [1.0, 2.0, 3.0, 4.0]);
+        });
     }
 
     #[test]

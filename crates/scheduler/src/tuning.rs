@@ -10,6 +10,13 @@ pub const MORSEL: Duration = Duration::from_millis(1);
 /// oldest query goes first, so this bounds how much larger a query may be than those that it holds up.
 pub const LEVEL_FACTOR: u32 = 4;
 
+/// A client with no more than this many jobs waiting at a level passes other clients' younger queries. One query may have
+/// a few on a node. With more, a client's burst could hold the others up.
+pub const LINE_WAITERS_MAX: usize = 4;
+
+/// A job passes them only until it has computed for this long. Its client would otherwise become a hog by having its turn.
+pub const LINE_SERVICE_MAX: Duration = HOG_SERVICE_MIN;
+
 /// A query that computes for longer than this on one node is long, and moves to the background threads. Nobody
 /// who sends such a query expects an instant answer.
 pub const LONG_QUERY: Duration = Duration::from_millis(500);
