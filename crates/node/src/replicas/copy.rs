@@ -52,6 +52,15 @@ pub(super) async fn give_way(shared: &Shared, bytes: u64) {
     }
 }
 
+/// As [`give_way`], for a chunk of `borrower`'s copy of `shard`. No data is at risk for want of an extra replica, so its copy
+/// also waits out a congestion.
+pub(super) async fn give_way_in_copy(shared: &Shared, shard: ShardId, borrower: NodeId, bytes: u64) {
+    if shared.log.layout().placement.is_extra(shard, borrower) {
+        shared.scheduler.wait_out_congestion().await;
+    }
+    give_way(shared, bytes).await;
+}
+
 /// Fills `folder`, under its unfinished name, from the first peer that can lend `at_least`.
 pub(super) async fn copy(shared: &Shared, replica: &Replica, folder: Folder, at_least: Commit) -> Result<()> {
     let _turn = shared.builds.acquire().await;
@@ -325,7 +334,7 @@ impl Transfer<'_> {
                 tasks.blocking(move || file.sync()).await?;
                 synced = offset;
             }
-            give_way(shared, chunk_bytes).await;
+            give_way_in_copy(shared, folder.shard, shared.env.node, chunk_bytes).await;
         }
         // At once, while the operating system still has it in memory.
         if verifies && name != MANIFEST_FILE {

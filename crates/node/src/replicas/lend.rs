@@ -250,7 +250,7 @@ impl Lender {
             loan.note_wait(paid_at);
         }
         sleep_until(paid_at).await;
-        copy::give_way(&self.shared, chunk.len() as u64).await;
+        copy::give_way_in_copy(&self.shared, shard, borrower, chunk.len() as u64).await;
         if let Some(loan) = self.loans.lock().get_mut(&(borrower, shard)) {
             loan.last_read = Instant::now();
         }
