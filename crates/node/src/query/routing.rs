@@ -166,8 +166,10 @@ impl<'a> Router<'a> {
             let drawn = self.draw_extra(placement, shard, copy).filter(is_allowed);
             let plainly_best = drawn.into_iter().chain(shard.serving()).find(is_plainly_best);
             plainly_best.or_else(|| {
-                let readable = placement.readable(shard).filter(is_allowed);
-                drawn.into_iter().chain(readable).min_by_key(|&it| rank(it, copy))
+                // Of equals the first counts, so a query that turns to another copy goes by that one's shares too.
+                let draw = |node| self.draw_extra(placement, shard, placement.copy_of(node)?);
+                let readable = shard.serving().filter_map(draw).chain(placement.readable(shard));
+                readable.filter(is_allowed).min_by_key(|&it| rank(it, copy))
             })
         };
 
@@ -437,6 +439,18 @@ mod tests {
             assert_eq!([first_replicas(true), first_replicas(false)], [[1, 4].into(), [1].into()]);
             peers.blame(1);
             assert_eq!([first_replicas(true), first_replicas(false)], [[4].into(), [2, 3].into()]);
+        });
+    }
+
+    #[test]
+    fn queries_that_go_round_a_node_are_shared_with_the_extras_of_another_zone() {
+        sim::run(1, async |world| {
+            let (mut placement, peers) = (placement(), start(&world, 7));
+            let shard = placement.shards()[0].id;
+            placement.extras.push(hexad_model::Extra { shard, node: 5, per_mille: 500, is_ready: true });
+            [1, 3].into_iter().for_each(|node| peers.blame(node));
+            let firsts = (0..16).map(|lot| router(&peers, lot).choose(&placement).unwrap().replicas[0]);
+            assert_eq!(BTreeSet::from_iter(firsts), [2, 5].into());
         });
     }
 
