@@ -91,9 +91,7 @@ impl Review<'_> {
         if have_splits_ended {
             draft.splitting.clear();
         }
-        for copy in &copies {
-            self.spread_work(&mut draft, copy);
-        }
+        self.spread_work(&mut draft, &copies);
         self.remove_drained(&mut draft, placement);
         Some(draft.finish()).filter(|next| next != placement)
     }

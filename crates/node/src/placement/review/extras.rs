@@ -1,7 +1,9 @@
 //! Giving [extra replicas](Extra) to the shards of a copy's busiest nodes, and taking them back.
 //!
-//! A shard's demand is the sum over its replicas in the copy, which does not depend on how it is shared out. So the
-//! review can say what each node will have to do, and never waits to see what its last change did.
+//! A shard's demand is the sum over its replicas in all copies, which does not depend on how it is shared out. So the
+//! review can say what each node will have to do, and never waits to see what its last change did. Each copy is planned
+//! for an equal part of it. By its own, the copy that takes the others' overflow would get their extras too, and losing
+//! its zone would leave the busiest shard with none.
 //!
 //! A node holds one extra at most, and extras always leave room for repairs.
 
@@ -30,10 +32,12 @@ const FREE_SHARE_MIN: f64 = 0.25;
 /// One in so many of a copy's nodes, and at least two, keep room for its largest shard.
 const RESERVE_PARTS: usize = 10;
 
+/// For each shard whose nodes in one copy have all answered, the one that serves it, and that copy's part of its demand.
+type Demands = BTreeMap<ShardId, (NodeId, f64)>;
+
 /// What each node of one copy has to do, by one measure of the demand.
 struct Work {
-    /// For each shard whose nodes have all answered, the one that serves it, and its demand.
-    shards: BTreeMap<ShardId, (NodeId, f64)>,
+    shards: Demands,
     nodes: BTreeMap<NodeId, f64>,
     mean: f64,
 }
@@ -114,21 +118,37 @@ impl Work {
 
 impl Review<'_> {
     /// It comes after all else, which knows nothing of extras.
-    pub(super) fn spread_work(&self, draft: &mut Draft, copy: &BTreeSet<NodeId>) {
+    pub(super) fn spread_work(&self, draft: &mut Draft, copies: &[BTreeSet<NodeId>]) {
+        if self.busy_from.is_none() {
+            return draft.extras.clear();
+        }
+        let recent = self.demands(draft, copies, |it| Some(it.recent));
+        let lasting = self.demands(draft, copies, |it| it.lasting);
+        for (copy, demands) in copies.iter().zip(recent.iter().zip(&lasting)) {
+            self.spread_work_in(draft, copy, demands);
+        }
+    }
+
+    fn spread_work_in(
+        &self,
+        draft: &mut Draft,
+        copy: &BTreeSet<NodeId>,
+        (recent, lasting): (&Demands, &Demands),
+    ) {
         let mut extras = Vec::from_iter(draft.extras.extract_if(.., |it| copy.contains(&it.node)));
         let Some(floor) = self.busy_from.filter(|_| copy.len() >= NODES_MIN) else { return };
         let is_even = |work: Work| work.is_even(floor);
-        if extras.is_empty() && self.work(draft, copy, &[], |it| Some(it.recent)).is_none_or(is_even) {
+        if extras.is_empty() && self.work(draft, copy, &[], recent).is_none_or(is_even) {
             return;
         }
         let mut room = Room::of(self, draft, copy, &extras);
         extras.retain_mut(|extra| self.keeps(draft, extra) && room.keeps(self, extra.node));
-        if let Some(mut recent) = self.work(draft, copy, &extras, |it| Some(it.recent)) {
+        if let Some(mut recent) = self.work(draft, copy, &extras, recent) {
             self.relieve_busy(draft, copy, &mut recent, &mut extras, &mut room, floor);
             // What past traffic needed gives way to a node that is still busy. Its hosts are free at the next review.
             if !recent.is_even(floor) {
                 recent.take_back(&mut extras, floor, |_| true);
-            } else if let Some(lasting) = self.work(draft, copy, &extras, |it| it.lasting) {
+            } else if let Some(lasting) = self.work(draft, copy, &extras, lasting) {
                 let before = extras.clone();
                 recent.take_back(&mut extras, floor, |extra| lasting.can_spare(extra, &before, floor));
             }
@@ -156,24 +176,41 @@ impl Review<'_> {
             && (extra.is_ready || draft.is_settled(shard) && !draft.shards.values().any(is_building))
     }
 
+    /// One for each of `copies`.
+    fn demands(
+        &self,
+        draft: &Draft,
+        copies: &[BTreeSet<NodeId>],
+        measure: impl Fn(Demand) -> Option<u32>,
+    ) -> Vec<Demands> {
+        let demand = |node, shard| {
+            let held = self.status(node)?.replicas.iter().find(|it| it.shard == shard);
+            held.map_or(Some(0), |it| measure(it.demand)).map(f64::from)
+        };
+        let mut all = vec![Demands::new(); copies.len()];
+        for (&shard, replicas) in &draft.shards {
+            let extras = Vec::from_iter(draft.extras.iter().filter(|it| it.shard == shard).map(|it| it.node));
+            let measured = |(index, copy): (usize, &BTreeSet<NodeId>)| {
+                let home = replicas.iter().find(|it| it.serving && copy.contains(&it.node))?.node;
+                let others = extras.iter().copied().filter(|node| copy.contains(node));
+                let sum: Option<f64> = others.chain([home]).map(|node| demand(node, shard)).sum();
+                Some((index, home, sum?))
+            };
+            let parts = Vec::from_iter(copies.iter().enumerate().filter_map(measured));
+            let mean = parts.iter().map(|&(_, _, part)| part).sum::<f64>() / parts.len() as f64;
+            parts.into_iter().for_each(|(index, home, _)| _ = all[index].insert(shard, (home, mean)));
+        }
+        all
+    }
+
     fn work(
         &self,
         draft: &Draft,
         copy: &BTreeSet<NodeId>,
         extras: &[Extra],
-        measure: impl Fn(Demand) -> Option<u32>,
+        demands: &Demands,
     ) -> Option<Work> {
-        let demand = |node, shard| {
-            let held = self.status(node)?.replicas.iter().find(|it| it.shard == shard);
-            held.map_or(Some(0), |it| measure(it.demand)).map(f64::from)
-        };
-        let with_demand = |(&shard, replicas): (&ShardId, &Vec<Replica>)| {
-            let home = replicas.iter().find(|it| it.serving && copy.contains(&it.node))?.node;
-            let others = extras.iter().filter(|it| it.shard == shard).map(|it| it.node);
-            let sum: Option<f64> = others.chain([home]).map(|node| demand(node, shard)).sum();
-            Some((shard, (home, sum?)))
-        };
-        let shards = BTreeMap::from_iter(draft.shards.iter().filter_map(with_demand));
+        let shards = demands.clone();
         // The mean is a guess while much of the copy is silent.
         if shards.len() * 2 <= draft.shards.len() {
             return None;

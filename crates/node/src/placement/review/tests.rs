@@ -25,6 +25,8 @@ struct Model {
     has_synced: bool,
     /// What each copy asks of each shard, by its position, lately and for long.
     demands: Vec<[u32; 2]>,
+    /// A shard whose queries all end up in one of three zones.
+    overflow: Option<(ShardId, &'static str)>,
     disk_bytes: u64,
 }
 
@@ -52,6 +54,7 @@ impl Model {
             has_had_copies: false,
             has_synced: true,
             demands: Vec::new(),
+            overflow: None,
             disk_bytes: u64::MAX,
         }
     }

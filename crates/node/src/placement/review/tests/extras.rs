@@ -16,7 +16,11 @@ impl Model {
             false => 1000 - extras.map(|it| it.per_mille).sum::<u16>(),
         };
         let whole = self.demands.get(placement.index_of(shard.start)).copied().unwrap_or_default();
-        let [recent, lasting] = whole.map(|it| it / 1000 * u32::from(per_mille));
+        let times = match self.overflow {
+            Some((busy, zone)) if busy == shard => 3 * u32::from(placement.zone_of(node) == Some(zone)),
+            _ => 1,
+        };
+        let [recent, lasting] = whole.map(|it| it / 1000 * u32::from(per_mille) * times);
         Demand { recent, lasting: Some(lasting) }
     }
 
@@ -63,6 +67,19 @@ fn extras_for_past_traffic_give_way_when_another_shard_needs_their_nodes() {
     model.demands = vec![[0, 1_200_000], [1_200_000, 0]];
     model.settle();
     assert!(model.busiest_over_mean() <= 1.45, "{}", model.busiest_over_mean());
+}
+
+#[test]
+fn every_zone_gets_extras_although_one_takes_the_overflow_of_the_others() {
+    let mut model = Model::new(&[13, 13, 13], None);
+    let shard = model.placement.shards()[1].id;
+    model.overflow = Some((shard, "z1"));
+    model.ask((0..13).map(|index| if index == 1 { 30 } else { 10 }));
+    let in_zone = |zone| {
+        model.placement.extras_of(shard).filter(|it| model.placement.zone_of(it.node) == Some(zone)).count()
+    };
+    let counts = ["z0", "z1", "z2"].map(in_zone);
+    assert!(counts[0] > 0 && counts == [counts[0]; 3], "{counts:?}");
 }
 
 #[test]
