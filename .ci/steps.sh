@@ -214,7 +214,7 @@ step_oracles_at_size() {
 step_json_ld() {
   needs packages test-build
   spare_cores
-  tests/json_ld/run.sh 5000
+  tests/json_ld/run.sh 15000
 }
 
 # The W3C's suites for the readers. HEXAD_JSON_LD_TESTS is the folder `tests` of w3c/json-ld-api.

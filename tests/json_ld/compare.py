@@ -19,6 +19,16 @@ from generate import generate
 BASE = "http://base/folder/document"
 TERM = re.compile(r'<[^>]*>|_:\S+|"(?:[^"\\]|\\.)*"(?:@\S+|\^\^<[^>]*>)?')
 BATCH = 500
+# In these seeds the processors depart from the specification, and must go on differing. What each comes down to is a case of
+# `the_specification_decides_where_the_processors_depart_from_it`, in crates/formats/tests/syntaxes/json_ld.rs.
+DEPARTURES = {
+    6041: "jsonld.js drops the link to a graph that has no statement, and PyLD fails",
+    7714: "both apply a property's context to an @included in its value",
+    10245: "jsonld.js drops the link to a graph that has no statement, and PyLD fails",
+    10706: "both apply a property's context at its key",
+    10756: "both take a value with three keys for a node, and end a context that does not propagate",
+    12392: "both apply a property's context twice",
+}
 
 warnings.simplefilter("ignore", SyntaxWarning)  # PyLD has one for each name that looks like a keyword.
 
@@ -97,7 +107,11 @@ def check_batch(job):
         own, *others = (shape(quads_of(output)) for output in (ours, script, python))
         if others[0] and others[0] == others[1]:
             expansions.append((line_of(expanded, {}), others[0]))
-        if own is None:
+        if seed in DEPARTURES:
+            counts["accepted, but " + DEPARTURES[seed]] += 1
+            if own is None or own in others:
+                faults.append(f"seed {seed} is refused, or is no departure any more")
+        elif own is None:
             counts["refused, and read by one or both" if any(others) else "refused, and gave no quad with either"] += 1
         elif others == [None, None]:
             counts["accepted, though both refuse it"] += 1

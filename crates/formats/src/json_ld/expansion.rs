@@ -390,27 +390,7 @@ impl Expander<'_, '_, '_> {
                 }
                 node.included.extend(nodes);
             }
-            ("@list", Json::Array(items))
-                if items.iter().any(|item| matches!(item, Json::Array(_)))
-                    && !self
-                        .term_at(place)?
-                        .is_some_and(|term| term.meaning.container.has(Container::LIST)) =>
-            {
-                // The specification flattens it, and the usual processors make a list of lists.
-                return Err(self
-                    .context
-                    .invalid("an array in a @list is ambiguous; write a list in a list with @list"));
-            }
-            // The specification makes an empty list of it, and the usual processors a blank node.
-            ("@list" | "@set", Json::Null) => {
-                return Err(self
-                    .context
-                    .invalid(format_args!("a {keyword} that is null is ambiguous; write []")));
-            }
-            ("@list" | "@set", _) => {
-                let place = if let Place::InMap(key) = place { Place::Under(key) } else { place };
-                entries.members = Some(self.element(value, place)?);
-            }
+            ("@list" | "@set", _) => entries.members = Some(self.members(keyword, value, place)?),
             ("@reverse", Json::Object(_)) => {
                 if let Expanded::One(Item::Node(reversed)) = self.element(value, Place::Reverse)? {
                     let turned =
@@ -429,6 +409,34 @@ impl Expander<'_, '_, '_> {
         }
         entries.keywords.extend((!is_repeated).then_some((keyword, value)));
         Ok(())
+    }
+
+    /// 13.4.11 and 13.4.12: the `value` of a `@list` or a `@set`. What is ambiguous is told by what it expands to.
+    fn members(&mut self, keyword: &str, value: &Json, place: Place<'_>) -> Result<Expanded> {
+        let place = if let Place::InMap(key) = place { Place::Under(key) } else { place };
+        let has_lists = self.term_at(place)?.is_some_and(|term| term.meaning.container.has(Container::LIST));
+        if let ("@list", Json::Array(items), false) = (keyword, value, has_lists) {
+            let mut all = Vec::with_capacity(items.len());
+            for item in items.iter() {
+                match self.element(item, place)? {
+                    // The specification flattens it, and the usual processors make a list of lists.
+                    Expanded::Array(_) => {
+                        return Err(self.context.invalid(
+                            "a @set or an array in a @list is ambiguous; write a list in a list with @list",
+                        ));
+                    }
+                    other => all.extend(other.into_items()),
+                }
+            }
+            return Ok(Expanded::Array(all));
+        }
+        match self.element(value, place)? {
+            // The specification makes an empty list of it, and the usual processors a blank node.
+            Expanded::Null => Err(self
+                .context
+                .invalid(format_args!("a {keyword} that stands for null is ambiguous; write []"))),
+            members => Ok(members),
+        }
     }
 
     /// 15.

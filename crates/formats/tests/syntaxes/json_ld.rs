@@ -108,7 +108,10 @@ fn check_refused(cases: &[(&str, &str)]) {
 fn what_is_invalid_or_ambiguous_is_refused() {
     check_refused(&[
         (r#"{"e:p": {"@list": [[], ["x"]]}}"#, "an array in a @list"),
+        (r#"{"e:p": {"@list": [{"@set": ["x"]}]}}"#, "an array in a @list"),
         (r#"{"e:p": {"@list": null}}"#, "null is ambiguous"),
+        (r#"{"e:p": {"@list": {"@language": "en"}}}"#, "null is ambiguous"),
+        (r#"{"e:p": {"@set": {"@value": null}}}"#, "null is ambiguous"),
         (r#"{"@type": [], "@graph": [{"e:p": 1}]}"#, "beside a top @graph"),
         (r#"{"e:p": {"@list": [1], "e:q": 1}}"#, "only an @index"),
         (r#"{"e:p": {"e:n": 1, "@value": "5 mg"}}"#, "beside it"),
@@ -173,6 +176,68 @@ fn each_context_holds_as_far_as_the_specification_says() {
     ] {
         let wanted = read(RdfFormat::TriG, format!("PREFIX : <e:> {trig}")).unwrap();
         assert_eq!(canonical(read(JSON_LD, json).unwrap()), canonical(wanted), "{json}");
+    }
+}
+
+/// No random document can check these, since jsonld.js and PyLD read them otherwise.
+#[test]
+fn the_specification_decides_where_the_processors_depart_from_it() {
+    for (json, trig) in [
+        // A relative base is resolved against the one that holds, and ends with its scope.
+        (
+            r#"{"@context": {"@base": "http://a/x/y"}, "@id": "s",
+                "e:p": [{"@context": {"@base": "sub/"}, "@id": "t", "e:q": {"@context": {"@base": "../../"}, "@id": "u"}}, {"@id": "v"}]}"#,
+            "<http://a/x/s> :p <http://a/x/sub/t>, <http://a/x/v> . <http://a/x/sub/t> :q <http://a/u> .",
+        ),
+        (
+            r#"{"@context": [{"@base": "one/"}, {"@base": "two/", "@vocab": "v#"}], "@id": "s", "p": 1}"#,
+            "<one/two/s> <one/two/v#p> 1 .",
+        ),
+        (
+            r#"{"@context": {"p": {"@id": "e:p", "@type": "@id", "@context": {"@base": "sub/"}}}, "@id": "s", "p": ["t", {"@id": "u", "p": "v"}]}"#,
+            "<s> :p <sub/t>, <sub/u> . <sub/u> :p <sub/sub/v> .",
+        ),
+        // That of a remote context is ignored, wherever that stands.
+        (r#"{"@context": [{"@base": "http://a/"}, "based"], "@id": "s", "e:p": 1}"#, "<http://a/s> :p 1 ."),
+        (r#"{"@id": "s", "e:p": {"@context": "based", "@id": "t"}}"#, "<s> :p <t> ."),
+        (r#"{"@context": {"e:p": {"@context": "based"}}, "@id": "s", "e:p": {"@id": "t"}}"#, "<s> :p <t> ."),
+        // An imported context is part of the document's own.
+        (r#"{"@context": {"@import": "based"}, "@id": "s", "e:p": 1}"#, "<http://elsewhere/s> :p 1 ."),
+        // A term's context is applied once for each use of the term.
+        (
+            r#"{"@context": {"@vocab": "e:", "p": {"@id": "e:p", "@context": {"@vocab": "x_"}}}, "p": {"q": 1, "p": {"q": 2}}, "q": 3}"#,
+            "[ :p [ :x_q 1; :p [ :x_x_q 2 ] ]; :q 3 ] .",
+        ),
+        (
+            r#"{"@context": {"@vocab": "e:", "T": {"@context": {"@vocab": "x_"}}}, "@type": "T", "p": {"q": 1}}"#,
+            "[ a :T; :x_p [ :q 1 ] ] .",
+        ),
+        // A term that it defines anew has that meaning in its values, and not at its key.
+        (
+            r#"{"@context": {"@vocab": "e:", "p": {"@context": [{"p": {"@id": "f:p", "@context": {"q": "f:q"}}}]}}, "p": {"q": 1, "p": {"q": 2}}}"#,
+            "[ :p [ :q 1; <f:p> [ <f:q> 2 ] ] ] .",
+        ),
+        (
+            r#"{"@context": {"p": {"@id": "e:p", "@context": {"p": {"@id": "f:p", "@type": "@id"}}}}, "p": "t"}"#,
+            "[ :p <t> ] .",
+        ),
+        (
+            r#"{"@context": {"r": {"@reverse": "e:p", "@context": [null]}}, "@id": "s", "r": {"@id": "t"}}"#,
+            "<t> :p <s> .",
+        ),
+        (
+            r#"{"@context": {"@vocab": "e:"}, "p": {"@context": {"p": {"@context": {"q": "f:q"}}}, "@included": {"q": 1}}}"#,
+            "[ :p [] ] . [ :q 1 ] .",
+        ),
+        // A context that does not propagate holds in a value, however many keys that has.
+        (
+            r#"{"@context": {"@propagate": false, "@vocab": "e:"}, "p": {"@value": "x", "@type": "T", "@index": "i"}}"#,
+            "[ :p 'x'^^:T ] .",
+        ),
+        (r#"{"@context": {"e:p": {"@container": "@graph"}}, "e:p": [1]}"#, "[ :p [] ] ."),
+    ] {
+        let wanted = read(RdfFormat::TriG, format!("PREFIX : <e:> {trig}")).unwrap();
+        assert_eq!(canonical(read(JSON_LD, json).expect(json)), canonical(wanted), "{json}");
     }
 }
 

@@ -22,9 +22,23 @@ const RDF_TESTS: &str = "https://w3c.github.io/rdf-tests/";
 pub const JSON_LD_TESTS: &str = "https://w3c.github.io/json-ld-api/tests/";
 const MANIFEST: &str = "http://www.w3.org/2001/sw/DataAccess/tests/test-manifest#";
 
-/// These have a statement with an invalid term, which the specification drops without a word. hexad refuses the document,
-/// and gives the expected quads when it is lenient.
-const ONLY_LENIENTLY: &str = "e060 e068 e111 e112 e122 li12 li14 wf01 wf02 wf03 wf04 wf05 wf07";
+/// These have a statement with an invalid term, which the specification drops without a word. hexad refuses the document
+/// for the reason beside its name, and gives the expected quads when it is lenient.
+const ONLY_LENIENTLY: [(&str, &str); 13] = [
+    ("e060", "not an absolute IRI"),
+    ("e068", "cannot be a property"),
+    ("e111", "not an absolute IRI"),
+    ("e112", "not an absolute IRI"),
+    ("e122", "stands for no IRI"),
+    ("li12", "not an absolute IRI"),
+    ("li14", "not an absolute IRI"),
+    ("wf01", "not an absolute IRI"),
+    ("wf02", "not an absolute IRI"),
+    ("wf03", "not an absolute IRI"),
+    ("wf04", "not an absolute IRI"),
+    ("wf05", "not a language tag"),
+    ("wf07", "not an absolute IRI"),
+];
 /// Options that hexad does not have. So are JSON-LD 1.0 and its mode of processing.
 const OPTIONS_LACKED: [&str; 3] = ["produceGeneralizedRdf", "rdfDirection", "expandContext"];
 
@@ -119,13 +133,13 @@ fn json_ld_to_rdf() {
             let found = Found { is_lenient, suite: Some(folder.clone()), ..Found::default() };
             read(JSON_LD, &folder.join(input), &base, found)
         };
-        let is_lenient = ONLY_LENIENTLY.split(' ').any(|it| it == name);
-        if is_lenient && read(false).is_ok() {
-            outcomes.failed.push(format!("{name} needs no leniency"));
+        let reason = ONLY_LENIENTLY.iter().find(|(other, _)| *other == name).map(|(_, reason)| reason);
+        if reason.is_some_and(|reason| !read(false).is_err_and(|error| error.to_string().contains(reason))) {
+            outcomes.failed.push(format!("{name} is not refused for its reason"));
         }
         let expected =
             test["expectErrorCode"].is_null().then(|| test["expect"].as_str().map(|path| folder.join(path)));
-        outcomes.judge(name, read(is_lenient), expected);
+        outcomes.judge(name, read(reason.is_some()), expected);
     }
     outcomes.conclude("JSON-LD");
 }
