@@ -71,6 +71,7 @@ fn a_column_gets_the_type_that_holds_each_of_its_values() {
     let fine = column("dateTime", &["1969-12-31T23:59:59.999999999"]);
     assert_eq!(fine.as_primitive::<TimestampNanosecondType>().values(), &[-1]);
     assert_eq!(column("time", &["12:00:00"]).data_type(), &DataType::Time64(TimeUnit::Microsecond));
+    assert_eq!(column("time", &["12:00:00.1234567", "12:00:00"]).data_type(), &DataType::Utf8);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow_array::builder::StringBuilder;
 use arrow_array::types::{
     Date32Type, Decimal128Type, Float32Type, Float64Type, Int64Type, Time64MicrosecondType,
-    Time64NanosecondType, TimestampMicrosecondType, TimestampNanosecondType,
+    TimestampMicrosecondType, TimestampNanosecondType,
 };
 use arrow_array::{ArrayRef, ArrowPrimitiveType, BooleanArray, PrimitiveArray, StringArray};
 use arrow_schema::{DataType, TimeUnit};
@@ -70,7 +70,8 @@ impl Column {
                 self.whole_digits = self.whole_digits.max(count(digits).saturating_sub(scale));
                 self.scale = self.scale.max(scale);
             }
-            Value::Time { nanoseconds } => self.has_nanoseconds |= nanoseconds % 1000 != 0,
+            // pandas refuses the whole frame for a finer one.
+            Value::Time { nanoseconds } => return nanoseconds % 1000 == 0,
             Value::Moment { nanoseconds, has_zone } => {
                 self.has_nanoseconds |= nanoseconds % 1000 != 0;
                 // pandas takes the least number for a missing one.
@@ -107,7 +108,7 @@ impl Column {
             Some(Value::Float(_)) => DataType::Float32,
             Some(Value::Double(_)) => DataType::Float64,
             Some(Value::Date { .. }) => DataType::Date32,
-            Some(Value::Time { .. }) => DataType::Time64(unit),
+            Some(Value::Time { .. }) => DataType::Time64(TimeUnit::Microsecond),
             Some(Value::Moment { has_zone, .. }) => DataType::Timestamp(unit, has_zone.then(|| "UTC".into())),
         }
     }
@@ -139,7 +140,6 @@ impl Column {
             DataType::Float32 => array::<Float32Type>(data_type, values, |bits| f32::from_bits(bits as u32)),
             DataType::Float64 => array::<Float64Type>(data_type, values, |bits| f64::from_bits(bits as u64)),
             DataType::Date32 => array::<Date32Type>(data_type, values, |days| days as i32),
-            DataType::Time64(TimeUnit::Nanosecond) => array::<Time64NanosecondType>(data_type, values, long),
             DataType::Time64(_) => array::<Time64MicrosecondType>(data_type, values, long),
             DataType::Timestamp(TimeUnit::Nanosecond, _) => {
                 array::<TimestampNanosecondType>(data_type, values, long)
