@@ -7,41 +7,84 @@ use std::collections::BTreeSet;
 
 use hexad_sparql::{has_zero_steps, operands};
 use oxrdf::Variable;
-use spargebra::algebra::{Expression, Function, GraphPattern};
+use spargebra::algebra::{Expression, Function, GraphPattern, PropertyPathExpression as Path};
+use spargebra::term::TermPattern;
 
 use super::in_scope;
 
 type Variables = BTreeSet<Variable>;
 
-pub(super) fn taking_values(pattern: &GraphPattern) -> Variables {
-    let mut barred = Variables::new();
-    &certain(pattern, &mut barred).unwrap_or_default() - &barred
+#[derive(Default)]
+struct Bound {
+    /// Those that every solution binds.
+    certain: Variables,
+    /// Those that are the subject or object of a triple in the active graph, in every solution.
+    nodes: Variables,
+    /// The ends of paths that, in no steps, would lead from a value that the endpoint does not hold. That does no harm
+    /// where they are among the `nodes` too.
+    path_ends: Variables,
 }
 
-/// The variables that every solution binds. `None` if the pattern must be evaluated as a whole.
-fn certain(pattern: &GraphPattern, barred: &mut Variables) -> Option<Variables> {
+pub(super) fn taking_values(pattern: &GraphPattern) -> Variables {
+    let mut barred = Variables::new();
+    let bound = bound_by(pattern, &mut barred).unwrap_or_default().in_own_graph(&mut barred);
+    &bound.certain - &barred
+}
+
+impl Bound {
+    fn in_own_graph(self, barred: &mut Variables) -> Self {
+        barred.extend(&self.path_ends - &self.nodes);
+        Self { certain: self.certain, ..Self::default() }
+    }
+
+    /// Two patterns, whose sets of what always holds `merge` makes one.
+    fn with(self, other: Self, merge: impl Fn(&Variables, &Variables) -> Variables) -> Self {
+        Self {
+            certain: merge(&self.certain, &other.certain),
+            nodes: merge(&self.nodes, &other.nodes),
+            path_ends: &(&self.path_ends - &self.nodes) | &(&other.path_ends - &other.nodes),
+        }
+    }
+}
+
+/// `None` if the pattern must be evaluated as a whole.
+fn bound_by(pattern: &GraphPattern, barred: &mut Variables) -> Option<Bound> {
     use GraphPattern as P;
     Some(match pattern {
-        P::Bgp { .. } => in_scope(pattern).into_iter().collect(),
-        P::Path { path, .. } => {
-            // In no steps, it would lead from a value that the endpoint does not hold.
-            barred.extend(in_scope(pattern).into_iter().filter(|_| has_zero_steps(path)));
-            in_scope(pattern).into_iter().collect()
+        P::Bgp { patterns } => {
+            let ends = patterns.iter().flat_map(|triple| [&triple.subject, &triple.object]);
+            let nodes = ends.filter_map(|end| match end {
+                TermPattern::Variable(variable) => Some(variable.clone()),
+                _ => None,
+            });
+            Bound {
+                certain: in_scope(pattern).into_iter().collect(),
+                nodes: nodes.collect(),
+                ..Bound::default()
+            }
         }
-        P::Join { left, right } => &certain(left, barred)? | &certain(right, barred)?,
-        P::Union { left, right } => &certain(left, barred)? & &certain(right, barred)?,
-        P::Graph { inner, .. } => certain(inner, barred)?,
+        P::Path { subject, path, object } => {
+            let certain = Variables::from_iter(in_scope(pattern));
+            // In no steps it gives that IRI, whether or not the endpoint holds it.
+            let is_anchored = matches!(path, Path::ZeroOrMore(_) | Path::ZeroOrOne(_))
+                && [subject, object].iter().any(|end| matches!(end, TermPattern::NamedNode(_)));
+            let is_loose = has_zero_steps(path) && !is_anchored;
+            let path_ends = if is_loose { certain.clone() } else { Variables::new() };
+            Bound { certain, path_ends, ..Bound::default() }
+        }
+        P::Join { left, right } => bound_by(left, barred)?.with(bound_by(right, barred)?, |a, b| a | b),
+        P::Union { left, right } => bound_by(left, barred)?.with(bound_by(right, barred)?, |a, b| a & b),
+        P::Graph { inner, .. } => bound_by(inner, barred)?.in_own_graph(barred),
         P::LeftJoin { left, right, expression } => {
-            let of_left = certain(left, barred)?;
-            certain(right, barred)?;
-            barred.extend(in_scope(right).into_iter().filter(|variable| !of_left.contains(variable)));
+            let (of_left, of_right) = (bound_by(left, barred)?, bound_by(right, barred)?);
+            barred.extend(in_scope(right).into_iter().filter(|variable| !of_left.certain.contains(variable)));
             expression.iter().try_for_each(|it| bar_read(it, barred))?;
-            of_left
+            of_left.with(of_right, |left, _| left.clone())
         }
-        P::Filter { inner, expr } => bar_read(expr, barred).and(certain(inner, barred))?,
+        P::Filter { inner, expr } => bar_read(expr, barred).and(bound_by(inner, barred))?,
         P::Extend { inner, variable, expression } => {
             barred.insert(variable.clone());
-            bar_read(expression, barred).and(certain(inner, barred))?
+            bar_read(expression, barred).and(bound_by(inner, barred))?
         }
         _ => return None,
     })
