@@ -37,6 +37,7 @@ pub struct Rewritten {
     pub stated_classes: Option<GraphPattern>,
     /// It is right only while no triple has one of these properties.
     pub unused_properties: BTreeSet<NamedNode>,
+    pub has_service: bool,
 }
 
 impl Ontology {
@@ -62,10 +63,11 @@ impl Ontology {
             classified: Vec::new(),
             variables: 0,
         };
-        let mut walk = Walk { writer, is_counted: true };
+        let mut walk = Walk { writer, is_counted: true, has_service: false };
         walk.pattern(&mut pattern)?;
         let stated_classes = walk.stated_classes()?;
-        Ok(Rewritten { pattern, stated_classes, unused_properties: walk.writer.expansion.left_out })
+        let (unused_properties, has_service) = (walk.writer.expansion.left_out, walk.has_service);
+        Ok(Rewritten { pattern, stated_classes, unused_properties, has_service })
     }
 }
 
@@ -73,6 +75,7 @@ struct Walk<'a> {
     writer: Writer<'a>,
     /// False inside the step of a repeated path.
     is_counted: bool,
+    has_service: bool,
 }
 
 /// A subquery cannot give a blank node's value, so each becomes a variable that `*` does not stand for.
@@ -87,7 +90,11 @@ impl Walk<'_> {
     fn pattern(&mut self, pattern: &mut GraphPattern) -> Result<()> {
         use GraphPattern as P;
         let (inner, expressions): (_, Vec<&mut Expression>) = match pattern {
-            P::Values { .. } | P::Service { .. } => return Ok(()),
+            P::Values { .. } => return Ok(()),
+            P::Service { .. } => {
+                self.has_service = true;
+                return Ok(());
+            }
             P::Bgp { .. } | P::Path { .. } => return self.leaf(pattern),
             P::Graph { name: NamedNodePattern::Variable(_), inner } if matches!(&**inner, P::Bgp { patterns } if !patterns.is_empty()) =>
             {

@@ -256,6 +256,41 @@ fn axioms_are_read_again_only_after_a_commit_that_may_have_changed_them() {
 }
 
 #[test]
+fn nor_does_a_limited_token_read_them_again_and_each_change_counts_at_once_on_every_node() {
+    let (builder, admin) = Cluster::builder().nodes(3).asking_for_tokens();
+    let mut cluster = builder.start();
+    cluster.token = Some(admin.clone());
+    update(&cluster, "INSERT DATA { :A rdfs:subClassOf :Top . :a a :A . :b a :B }");
+    let limited = run(&cluster, &["token", "create", "lab", "--role=read", "--read-graph=default"]);
+    let (body, kind) = (format!("{PREFIXES} SELECT * {{ ?s a :Top }}"), "application/sparql-query");
+    for (change, members, reads) in [
+        ("INSERT DATA { :c a :A }", 2, Some(1.0)),
+        ("INSERT DATA { :d a :A }", 3, Some(0.0)),
+        ("INSERT DATA { GRAPH :hidden { :e a :A } }", 3, Some(0.0)),
+        ("INSERT DATA { GRAPH :hidden { :B rdfs:subClassOf :Top } }", 3, None),
+        ("INSERT DATA { :B rdfs:subClassOf :A }", 4, Some(1.0)),
+        ("DELETE DATA { :A rdfs:subClassOf :Top }", 0, Some(1.0)),
+    ] {
+        cluster.token = Some(admin.clone());
+        update(&cluster, change);
+        // A node whose leader is slow to answer reads them again anyway.
+        let mut fewest = f64::MAX;
+        for node in 1..=3 {
+            cluster.token = Some(admin.clone());
+            let before = cluster.metric(node, "hexad_axiom_reads_total");
+            cluster.token = Some(limited.trim().to_owned());
+            let request =
+                || cluster.request(node, "POST", "/sparql?infer=true&axioms=*&axioms=default&format=tsv");
+            let answer = Request::send_until_admitted(|| request().body(kind, body.clone())).ok().text();
+            assert_eq!(answer.lines().count() - 1, members, "{change}");
+            cluster.token = Some(admin.clone());
+            fewest = fewest.min(cluster.metric(node, "hexad_axiom_reads_total") - before);
+        }
+        assert!(reads.is_none_or(|reads| reads == fewest), "{change}: {fewest}");
+    }
+}
+
+#[test]
 fn an_axiom_counts_only_in_a_graph_that_is_chosen_and_may_be_read() {
     let (builder, admin) =
         Cluster::builder().nodes(1).set("http.axiom_graphs", "['urn:onto:*']").asking_for_tokens();

@@ -17,7 +17,8 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::Inference;
-use super::reader::{Reader, reserve};
+use super::reader::{Reader, reserve, room_bytes};
+use crate::QueryRequest;
 
 const ENTRIES_MAX: usize = 64;
 /// They take up to one part in so many of the memory for queries.
@@ -27,6 +28,13 @@ const POOL_PARTS: usize = 8;
 struct Key {
     axioms: AllowedGraphs,
     reads_relations: bool,
+}
+
+impl Key {
+    fn of(request: &QueryRequest, inference: &Inference) -> Self {
+        let axioms = inference.axioms.intersection(&request.scope.graphs);
+        Self { axioms, reads_relations: inference.reads_relations }
+    }
 }
 
 /// Those of one of [`axioms::read`]. `None` if a term has no id, so that there is no such triple. A purge can change them.
@@ -48,6 +56,15 @@ impl Known {
     }
 }
 
+pub(super) enum Freshness {
+    Holds(Arc<Known>),
+    /// With what [`Reader::compare`] gives.
+    Outdated {
+        ids: Vec<Ids>,
+        unchanged: usize,
+    },
+}
+
 /// The one that was used last is last. With them is how often any has been read.
 #[derive(Default)]
 pub(crate) struct Ontologies(Mutex<Vec<Arc<Known>>>, AtomicU64);
@@ -57,9 +74,11 @@ impl Ontologies {
         self.0.lock().clear();
     }
 
-    fn get(&self, key: &Key) -> Option<Arc<Known>> {
+    /// The one that was read last for such a request, at whatever snapshot.
+    pub fn last_for(&self, request: &QueryRequest, inference: &Inference) -> Option<Arc<Known>> {
+        let key = request.overlay.is_none().then(|| Key::of(request, inference))?;
         let mut entries = self.0.lock();
-        let position = entries.iter().position(|known| known.key == *key)?;
+        let position = entries.iter().position(|known| known.key == key)?;
         entries[position..].rotate_left(1);
         entries.last().cloned()
     }
@@ -84,27 +103,14 @@ impl crate::Node {
 
 impl Reader<'_> {
     pub async fn ontology(&self, inference: &Inference) -> Result<Arc<Known>> {
-        let (node, readable) = (self.node, &self.request.scope.graphs);
-        let key = Key {
-            axioms: inference.axioms.intersection(readable),
-            reads_relations: inference.reads_relations,
-        };
+        let (node, key) = (self.node, Key::of(&self.request, inference));
         let (is_committed, purge) = (self.request.overlay.is_none(), node.log().layout().purge);
-        let earlier = node.ontologies.get(&key).filter(|_| is_committed);
-        if let Some(known) = earlier.as_ref().filter(|known| known.snapshots.lock().contains(&self.commit)) {
-            return Ok(known.clone());
-        }
-        // How long it takes would tell a limited client of hidden writes.
-        let (ids, unchanged) = match readable.is_all() && is_committed {
-            true => self.compare(inference, earlier.as_deref()).await?,
-            false => Default::default(),
+        let earlier = node.ontologies.last_for(&self.request, inference);
+        let (ids, unchanged) = match self.freshness_of(inference, earlier.as_ref()).await? {
+            Freshness::Holds(known) => return Ok(known),
+            Freshness::Outdated { ids, unchanged } => (ids, unchanged),
         };
         let unless_changed = |count| earlier.as_ref().filter(|_| unchanged >= count);
-        if let Some(known) = unless_changed(ids.len().max(1)) {
-            let mut snapshots = known.snapshots.lock();
-            *snapshots = self.commit.min(*snapshots.start())..=self.commit.max(*snapshots.end());
-            return Ok(known.clone());
-        }
         node.ontologies.1.fetch_add(1, Relaxed);
         let classes = async {
             match unless_changed(axioms::CLASS_PREDICATES.len()) {
@@ -122,7 +128,7 @@ impl Reader<'_> {
         let (classes, properties, restricted) = try_join!(classes, self.properties(&key.axioms), restricted)?;
         let (ontology, memory) = (Ontology { classes, properties, restricted }, &node.env().memory);
         let (mut held, bytes_max) = (memory.overhead(Pool::Query), memory.limit(Pool::Query) / POOL_PARTS);
-        reserve(&mut held, ontology.size_bytes(), self.room_bytes())?;
+        reserve(&mut held, ontology.size_bytes(), room_bytes(self.node))?;
         let is_kept = is_committed && held.bytes() <= bytes_max;
         let known = Arc::new(Known {
             key,
@@ -138,9 +144,30 @@ impl Reader<'_> {
         Ok(known)
     }
 
+    /// Whether an `earlier` ontology is that of this snapshot too.
+    pub(super) async fn freshness_of(
+        &self,
+        inference: &Inference,
+        earlier: Option<&Arc<Known>>,
+    ) -> Result<Freshness> {
+        if let Some(known) = earlier.filter(|known| known.snapshots.lock().contains(&self.commit)) {
+            return Ok(Freshness::Holds(known.clone()));
+        }
+        let (ids, unchanged) = match self.request.overlay {
+            None => self.compare(inference, earlier.map(Arc::as_ref)).await?,
+            Some(_) => Default::default(),
+        };
+        let Some(known) = earlier.filter(|_| unchanged >= ids.len().max(1)) else {
+            return Ok(Freshness::Outdated { ids, unchanged });
+        };
+        let mut snapshots = known.snapshots.lock();
+        *snapshots = self.commit.min(*snapshots.start())..=self.commit.max(*snapshots.end());
+        Ok(Freshness::Holds(known.clone()))
+    }
+
     async fn properties(&self, graphs: &AllowedGraphs) -> Result<Properties> {
         let ((triples, mut memory), room_bytes) =
-            (self.triples(&axioms::PROPERTIES, graphs).await?, self.room_bytes());
+            (self.triples(&axioms::PROPERTIES, graphs).await?, room_bytes(self.node));
         let read_bytes = memory.bytes();
         let build = move || {
             Properties::new(&triples, &mut |bytes| reserve(&mut memory, read_bytes + bytes, room_bytes))

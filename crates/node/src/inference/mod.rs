@@ -3,6 +3,7 @@
 //! The axioms are read by ordinary queries with the client's rights, so one in a hidden graph infers nothing. The
 //! rewritten query is an ordinary one too.
 
+mod ahead;
 mod cache;
 mod reader;
 mod rewriting;
@@ -58,7 +59,7 @@ struct Prepared<'a> {
     request: QueryRequest,
     /// What `explain` is to say of the axioms.
     ignored: Option<Value>,
-    has_no_axioms: bool,
+    warning: Option<&'static str>,
     _memory: [Reservation; 2],
 }
 
@@ -72,8 +73,16 @@ impl Node {
         deadline: Instant,
         new_sink: impl Fn() -> Result<S> + Copy,
     ) -> Result<Answer<S>> {
+        if let Query::Describe { .. } = inferring.query {
+            return Err(Error::Invalid(
+                "DESCRIBE gives only stored triples, so it cannot have `infer`; write a CONSTRUCT".into(),
+            ));
+        }
+        if let Some(answer) = self.infer_ahead(&confirmed, (request, inferring), deadline, new_sink).await? {
+            return Ok(answer);
+        }
         loop {
-            let Prepared { reader, request, ignored, has_no_axioms, _memory } =
+            let Prepared { reader, request, ignored, warning, _memory } =
                 match self.prepare_inference(confirmed.take(), request, inferring).await {
                     Err(Error::Conflict(_)) => continue,
                     prepared => prepared?,
@@ -85,7 +94,7 @@ impl Node {
                 if let Some((explanation, ignored)) = answer.explain.as_mut().zip(ignored) {
                     explanation["inference"] = ignored;
                 }
-                answer.warning = has_no_axioms.then_some(NO_AXIOMS);
+                answer.warning = warning;
                 return Ok(answer);
             }
         }
@@ -99,41 +108,23 @@ impl Node {
         inferring: &'a Arc<Inferring>,
     ) -> BoxFuture<'a, Result<Prepared<'a>>> {
         Box::pin(async move {
-            let Inferring { query, order, inference } = &**inferring;
-            if let Query::Describe { .. } = query {
-                return Err(Error::Invalid(
-                    "DESCRIBE gives only stored triples, so it cannot have `infer`; write a CONSTRUCT".into(),
-                ));
-            }
+            let inference = &inferring.inference;
             let reader = self.reader_for(confirmed, request).await?;
             let known = reader.ontology(inference).await?;
-            let has_axioms_in_default_graph = query.dataset().is_none()
-                && (request.union_default_graph || inference.has_only_default_graph());
-            let expanded = Rewriting::new(known.clone(), inference, has_axioms_in_default_graph)
-                .of_query(&reader, inferring)
-                .await?;
+            let expanded =
+                Rewriting::for_query(known.clone(), request, inferring).of_query(&reader, inferring).await?;
             let mut listed_memory = self.env().memory.empty(Pool::Query);
             let ignored = match request.explain {
                 Explain::No => None,
                 _ => Some(reader.ignored(inference, &known, &mut listed_memory).await?),
             };
-
-            let mut query = query.clone();
-            let (Query::Select { pattern, .. }
-            | Query::Ask { pattern, .. }
-            | Query::Construct { pattern, .. }
-            | Query::Describe { pattern, .. }) = &mut query;
-            *pattern = expanded.rewritten.pattern;
-            let statement = if *order == RowOrder::Any { Statement::Unordered } else { Statement::Parsed };
-            let mut request = reader.request.with_query(statement(Arc::new(query)));
-            request.held_bytes += expanded.memory.bytes();
-            let has_no_axioms = known.ontology.is_empty();
+            let (request, memory) = reader.request.rewritten(inferring, expanded);
             Ok(Prepared {
                 reader,
                 request,
                 ignored,
-                has_no_axioms,
-                _memory: [expanded.memory, listed_memory],
+                warning: warning_of(&known),
+                _memory: [memory, listed_memory],
             })
         })
     }
@@ -165,7 +156,26 @@ impl Node {
     }
 }
 
+fn warning_of(known: &Known) -> Option<&'static str> {
+    known.ontology.is_empty().then_some(NO_AXIOMS)
+}
+
 impl QueryRequest {
+    /// With the query that has the `expanded` pattern. The reservation must last as long.
+    fn rewritten(&self, inferring: &Inferring, expanded: Expanded) -> (Self, Reservation) {
+        let mut query = inferring.query.clone();
+        let (Query::Select { pattern, .. }
+        | Query::Ask { pattern, .. }
+        | Query::Construct { pattern, .. }
+        | Query::Describe { pattern, .. }) = &mut query;
+        *pattern = expanded.rewritten.pattern;
+        let statement =
+            if inferring.order == RowOrder::Any { Statement::Unordered } else { Statement::Parsed };
+        let mut request = self.with_query(statement(Arc::new(query)));
+        request.held_bytes += expanded.memory.bytes();
+        (request, expanded.memory)
+    }
+
     fn with_query(&self, query: Statement) -> Self {
         Self {
             query,

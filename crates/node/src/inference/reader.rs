@@ -31,11 +31,6 @@ impl Reader<'_> {
         Some(Arc::new(SetOnce::new_with(Some(self.latest))))
     }
 
-    /// The most memory that one step of reasoning may take.
-    pub(super) fn room_bytes(&self) -> usize {
-        self.node.env().memory.limit(Pool::Query) / 2
-    }
-
     /// The cells of the answer to a `query` over the union of some `graphs`, row after row. All must be bound.
     /// It is a conflict if a failure has moved it to a later snapshot.
     async fn terms(&self, query: Arc<Query>, graphs: &AllowedGraphs) -> Result<Terms> {
@@ -48,7 +43,7 @@ impl Reader<'_> {
         };
         let new_sink = || {
             let memory = self.node.env().memory.empty(Pool::Query);
-            Ok(Terms { terms: Vec::new(), memory, room_bytes: self.room_bytes() })
+            Ok(Terms { terms: Vec::new(), memory, room_bytes: room_bytes(self.node) })
         };
         let answer = self.node.query_from(self.confirmation(), None, request, new_sink).await?;
         match answer.commit == self.commit {
@@ -94,6 +89,11 @@ impl Reader<'_> {
 pub(crate) struct Names {
     pub names: BTreeSet<NamedNode>,
     _memory: Option<Reservation>,
+}
+
+/// The most memory that one step of reasoning may take.
+pub(super) fn room_bytes(node: &Node) -> usize {
+    node.env().memory.limit(Pool::Query) / 2
 }
 
 /// Makes the reservation hold `bytes` in all.

@@ -10,8 +10,9 @@ use spargebra::Query;
 use spargebra::algebra::GraphPattern;
 
 use super::cache::Known;
-use super::reader::{Names, Reader, reserve};
+use super::reader::{Names, Reader, reserve, room_bytes};
 use super::{Inference, Inferring};
+use crate::{Node, QueryRequest};
 
 /// If the ontology and the request take less than this, the first rewriting needs no thread of its own.
 const INLINE_BYTES_MAX: usize = 128 << 10;
@@ -38,19 +39,30 @@ impl Rewriting {
         Self { known, axiom_graphs, has_axioms_in_default_graph, stated_classes: None, used_properties: None }
     }
 
+    /// For [`Self::of_query`] or [`Self::without_asking`].
+    pub fn for_query(known: Arc<Known>, request: &QueryRequest, inferring: &Inferring) -> Self {
+        let Inferring { query, inference, .. } = inferring;
+        let has_axioms_in_default_graph =
+            query.dataset().is_none() && (request.union_default_graph || inference.has_only_default_graph());
+        let stated_classes = known.ontology.classes.is_large().then(Arc::default);
+        Self { stated_classes, ..Self::new(known, inference, has_axioms_in_default_graph) }
+    }
+
+    /// What [`Self::of_query`] gives at any snapshot that has these axioms, unless it fails or asks the store.
+    pub async fn without_asking(
+        self,
+        node: &Node,
+        request: &QueryRequest,
+        inferring: &Arc<Inferring>,
+    ) -> Option<Expanded> {
+        let expanded = self.run(node, request, pattern_of(inferring)).await.ok()?;
+        expanded.rewritten.stated_classes.is_none().then_some(expanded)
+    }
+
     pub async fn of_query(mut self, reader: &Reader<'_>, inferring: &Arc<Inferring>) -> Result<Expanded> {
-        let inferring = inferring.clone();
-        let pattern = move || {
-            let (Query::Select { pattern, .. }
-            | Query::Ask { pattern, .. }
-            | Query::Construct { pattern, .. }
-            | Query::Describe { pattern, .. }) = &inferring.query;
-            pattern.clone()
-        };
-        self.stated_classes = self.known.ontology.classes.is_large().then(Arc::default);
         let mut are_classes_known = false;
         loop {
-            match self.run(reader, pattern.clone()).await {
+            match self.run(reader.node, &reader.request, pattern_of(inferring)).await {
                 Err(Error::OverBudget(_)) if self.used_properties.is_none() => {
                     self.used_properties = Some(reader.used_properties().await?);
                 }
@@ -69,11 +81,11 @@ impl Rewriting {
     /// The `pattern` is copied once its memory has been reserved.
     pub async fn run(
         &self,
-        reader: &Reader<'_>,
+        node: &Node,
+        request: &QueryRequest,
         pattern: impl FnOnce() -> GraphPattern + Send + 'static,
     ) -> Result<Expanded> {
-        let (env, held_bytes, room_bytes) =
-            (reader.node.env(), reader.request.held_bytes, reader.room_bytes());
+        let (env, held_bytes, room_bytes) = (node.env(), request.held_bytes, room_bytes(node));
         let (this, mut memory) = (self.clone(), env.memory.empty(Pool::Query));
         let rewrite = move || {
             let options = Options {
@@ -90,5 +102,16 @@ impl Rewriting {
         let is_short =
             self.used_properties.is_none() && self.known.size_bytes() + held_bytes <= INLINE_BYTES_MAX;
         if is_short { rewrite() } else { env.tasks.blocking(rewrite).await }
+    }
+}
+
+fn pattern_of(inferring: &Arc<Inferring>) -> impl FnOnce() -> GraphPattern + Send + 'static {
+    let inferring = inferring.clone();
+    move || {
+        let (Query::Select { pattern, .. }
+        | Query::Ask { pattern, .. }
+        | Query::Construct { pattern, .. }
+        | Query::Describe { pattern, .. }) = &inferring.query;
+        pattern.clone()
     }
 }

@@ -19,14 +19,18 @@ const CONFIRMATION_TIME_MAX: Duration = Duration::from_millis(100);
 
 /// Whether all that the query does can be thrown away unseen.
 pub(super) fn leaves_no_trace(request: &QueryRequest, program: &Program) -> bool {
-    matches!(request.scope.snapshot, SnapshotChoice::Latest)
-        && request.restartable
-        && request.overlay.is_none()
-        && !program.has_service
+    request.may_run_ahead() && !program.has_service
+}
+
+impl QueryRequest {
+    /// Whether it reads the latest snapshot, and can be run again.
+    pub(crate) fn may_run_ahead(&self) -> bool {
+        matches!(self.scope.snapshot, SnapshotChoice::Latest) && self.restartable && self.overlay.is_none()
+    }
 }
 
 /// Waits for `main`, and lets `other` get on meanwhile.
-pub(super) async fn beside<T>(main: impl Future<Output = T>, other: impl Future<Output = ()> + Unpin) -> T {
+pub(crate) async fn beside<T>(main: impl Future<Output = T>, other: impl Future<Output = ()> + Unpin) -> T {
     match select(pin!(main), other).await {
         Either::Left((output, _)) => output,
         Either::Right(((), main)) => main.await,

@@ -31,7 +31,7 @@ use hexad_store::Snapshot;
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use self::ahead::beside;
+pub(crate) use self::ahead::beside;
 use self::attempts::{Plan, Query};
 use self::routing::{Route, Router};
 pub use self::scope::{ReadScope, SnapshotChoice};

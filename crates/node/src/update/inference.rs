@@ -50,13 +50,13 @@ pub(super) async fn expand(
         Rewriting::new(known, inference, dataset.is_none() && inference.has_only_default_graph());
     let pattern = Arc::new(pattern.clone());
     let pattern = move || GraphPattern::clone(&pattern);
-    let expanded = match rewriting.run(&view.reader(), pattern.clone()).await {
+    let expanded = match rewriting.run(node, &view.reader().request, pattern.clone()).await {
         Err(Error::OverBudget(_)) => {
             // It must be shown all earlier changes. But only those properties count as read that it has done without.
             let everything = reads::reads_of(&any_quad(), None);
             let reader = View::open(node, request, None, &everything, changes).await?.reader();
             rewriting.used_properties = Some(reader.used_properties().await?);
-            rewriting.run(&reader, pattern).await?
+            rewriting.run(node, &reader.request, pattern).await?
         }
         expanded => expanded?,
     };
