@@ -31,6 +31,18 @@ Five million rows of an IRI and a code, from one node on six cores into pandas. 
 
 Five rows take 6 ms as Arrow. The node's second pass is now most of the wait, and it runs on one thread. After these runs, cells were gathered without an `await` for each, and arrays of text got their size in advance; what that gains was not measured.
 
+With the optimised build, one node and the client shared four quiet cores. These are the seconds until pandas has such a frame, in three runs in turn.
+
+| format | seconds | times sooner than JSON |
+| --- | --- | --- |
+| JSON, with `json.loads` | 26.9, 27.1, 26.5 | |
+| Arrow | 2.9, 2.5, 2.3 | 9.4, 10.9, 11.4 |
+| Parquet | 3.5, 3.2, 3.2 | 7.8, 8.5, 8.2 |
+
+The gain is all in the client: JSON arrives after 1.8 to 2.5 s, a little sooner than Arrow.
+
+A column of `xsd:time` with seven digits became `time64[ns]`, for which pandas refused the whole frame. It now stays text.
+
 ## Turtle
 
 Triples are grouped within a window of memory, and each prefix is declared before the first window that uses it. Sorting the whole answer would need a spill.

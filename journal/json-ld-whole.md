@@ -42,6 +42,17 @@ Random documents were compared with jsonld.js and PyLD. No fault of the new read
 | a link to a graph that has no statement | kept | jsonld.js drops it | kept |
 
 The generator leaves those cases out. CI's 5,000 documents then give no fault. Of 10,000 fresh ones, nine still differ.
-By reading, four have a `@set` in a `@list`, which hexad flattens as specified, and in four the processors apply a property's context at its key as well. The ninth (seed 205095) was not traced.
+By reading, four have a `@set` in a `@list`, which hexad flattens as specified, and in four the processors apply a property's context at its key as well. The ninth (seed 205095) was traced later, by removing parts of it for as long as it differed.
+
+It comes down to `{"@list": {"@language": "en"}}`. By step 18 the inner object expands to null, so the specification gives an empty list, as hexad did. Both processors give a blank node.
+That is the case of `"@list": null` again, and a `@set` in a `@list` is that of an array. The refusals had looked at what is written, and now look at what it expands to. 7c73128f refused all of these documents too.
+
+CI now compares 15,000 documents. Eleven differed: five had a `@set` in a `@list`, and in six the processors depart from the specification. One of those showed a new departure: they take a value with three keys for a node, and so end a context that does not propagate.
+The generator was not narrowed for them. `compare.py` names the six seeds, and each one's core is a fixed case.
+
+## The 13 tests that pass only leniently
+
+One, e068, has a blank node as a property, which is generalised RDF. The other twelve demand that a statement with an invalid IRI or language tag is dropped without a word. They could pass by default if hexad only warned, but then a `PUT` that was refused would lose triples.
+So they stay refused, and the runner demands each one's reason. `hexad load --lenient` loads eight of the 13. It refuses wf01, wf02, wf03, wf05 and wf07, whose only statement is the invalid one, as it does any file that is mostly invalid.
 
 `@direction` used to be refused as RDF 1.2. The W3C's tests demand that it is dropped, so it now is, with a warning.

@@ -66,10 +66,41 @@ That is at most 1.33 times as long, against an aim of 1.5.
 **Beside a stream of writes the aim was missed.** Each query then has a new snapshot, and read the axioms again. Queries 1, 4 and 5 took 12.3, 12.7 and 15.7 ms, against 1.0, 1.5 and 3.2 by hand.
 Now a node asks the leader whether the axioms' predicates have been written, as for [exact copies](exact-hierarchies.md), and meanwhile looks up their ids, since an absent one may have come. Almost every write has `rdf:type`,
 so the leader also notes the last commit for each of 16,384 hashes of a predicate with its object. Its exact window of recent quads would have done without that, but each node would have it scan every write.
-A first version passed `rdf:type` twice to a look-up whose terms must differ, and so missed a new transitive property. Its test caught that. Limited tokens still read again, since the time would tell of hidden writes.
-By `scripts/trust-costs`, a small query right after a write now takes 2.7 ms on six nodes, against 1.55 by hand. That is 1.7 times, so **the aim is still missed,** by the one trip. LUBM was not run again.
+A first version passed `rdf:type` twice to a look-up whose terms must differ, and so missed a new transitive property. Its test caught that. Limited tokens still read them again, since the time would tell of hidden writes.
+By `scripts/trust-costs`, a small query right after a write now takes 2.7 ms on six nodes, against 1.55 by hand. That is 1.7 times, so the aim was still missed, by the one trip.
 
-A query without `infer` gained two look-ups among its parameters and one branch. That was not timed.
+### Running ahead of the axioms
+
+The trip was hidden in the end. A node now rewrites a query by the axioms that it read last, and runs it while the log confirms the snapshot and the leader says whether they still hold there. If they do not, the work is dropped.
+That also lets such a query [run ahead of its snapshot](running-ahead.md), as others do. It is not done for a stream, a past snapshot, an update, a `SERVICE`, or a rewriting that must ask the store what it holds.
+The check still follows the confirmation, so a query that needs no other node waits for it. A first test of this used such a query, and gained only 1 ms of a trip's 6. With members on several shards it gains 7.
+Putting the answer into every confirmation was not built, since every query would pay.
+
+Limited tokens now use the same check. The time of their query can so tell that a hidden commit wrote one of about a dozen fixed predicates. The manual has always said that time depends on hidden graphs, and no answer does.
+
+LUBM with 150 universities ran on six nodes, which shared four quiet cores with the client. The hand-expanded forms have the arms for domains and ranges too, and gave the same rows. Each cell is the worst of the queries' ratios, in each of three runs of the two builds in turn.
+The ratios are those of medians, of 60 requests or, for queries 2, 6, 9 and 14, of three. The limited token did not send those four.
+
+| | before | now |
+| --- | --- | --- |
+| at rest | 1.55, 1.50, 1.49 | 1.39, 1.19, 1.50 |
+| a write before each query | 1.59, 1.69, 1.60 | 1.20, 1.22, 1.22 |
+| the same, with a token that is limited to the default graph | 6.7, 7.3, 7.5 | 1.71, 1.74, 1.75 |
+
+The 1.39 and the 1.50 at rest are of long queries with three samples. With 15 samples, three further runs had at most 1.20, 1.19 and 1.21.
+**A limited token still misses the aim** on queries 3, 5 and 13. Their rewriting lists five or more properties as `VALUES`, where the hand-written form has a `UNION`. That is probably slower without the planner's statistics; it was not traced.
+
+A query without `infer` gained two look-ups among its parameters and one branch. The medians of eight short queries on one university add up to 7.07, 6.34 and 5.75 ms with 7c73128f, and to 5.22, 5.77 and 6.70 ms now, in turn. So no difference shows, and one of a tenth would not have.
+
+## A second reader's checks
+
+- **Real ontologies against owlrl 7.** With random facts along the chains of the Relation Ontology, 710 of its 711 properties and `rdf:type` gave owlrl's 678 triples, each once. `RO_0002410`, at the top of the causal relations, got the 422 for over 1,000 patterns. OBIB's 92 properties gave all 332.
+- **`infer=relations` on OBIB** gave the 4,386 edges between classes that a closure in Python gives.
+- **Faults.** One client replaced the axioms and the facts together 536 times, so that any mixture of two snapshots would lose the only row. Three others asked six nodes, with and without limits, as TSV, Arrow, a stream and at past commits.
+  Two nodes were killed, two paused, and the store was purged. All 1,075 answers were right and fresh. Both kinds of backup then restored a store that inferred the same.
+- **100,000 subclasses** take 1.3 s at first and then 0.3 s on nodes of 1 GiB. Nodes of 128 MiB give a 422.
+
+None of those scripts is in the repository.
 
 ## Not done
 

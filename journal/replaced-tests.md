@@ -658,7 +658,8 @@ A reader who had written none of the changes above found four of them weaker. Th
 - One replica that does not merge is tested in three zones and in four, with each seed.
 - The log's storage test demands again that a power cut keeps every noted commit.
 - The generator of JSON-LD draws arrays of contexts in a term again, in the seeds that use no new feature. A null `@vocab` or `@language` is drawn only in the third of the seeds that do, where it used to be in all.
-  It is still weaker: no seed draws an inner or remote `@base`, a term's relative `@vocab`, or a term that redefines itself. The W3C's suite is now the only check of those.
+  It is still weaker: no seed draws an inner or remote `@base`, a term's relative `@vocab`, or a term that redefines itself. The W3C's suite was then the only check of those.
+  CI now runs three times the seeds, so that as many draw each old feature as before, and `the_specification_decides_where_the_processors_depart_from_it` has fixed cases of those three kinds. Six of the new seeds are [named as departures of the processors](json-ld-whole.md), and are not compared.
 - The test of 155 loads keeps two replicas from merging, by a limit on a file's size. A small node must make the same loads wait.
 
 ## A snapshot that is noted ahead

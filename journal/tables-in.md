@@ -44,3 +44,16 @@ A million rows of five columns, with two IRIs and two casts, into one node on si
 | Parquet | 2.6 MB | 3.0 s | 6.0 s | 829,000 | 793 MB |
 
 The target was half the rate of N-Triples. A hundred million rows through a pipe, with `--memory 256MiB`, peaked at 190 MB. A filter kept a tenth of them, to spare the disk.
+
+### With the optimised build
+
+Five million rows of five columns went into one node, which shared four quiet cores with the loader. These are millions of triples a second, in three runs in turn.
+
+| input | size | rate | against N-Triples |
+| --- | --- | --- | --- |
+| N-Triples | 2,558 MB | 1.97, 1.98, 2.00 | |
+| CSV | 193 MB | 1.71, 1.57, 2.18 | 0.87, 0.79, 1.09 |
+| Parquet | 59 MB | 1.63, 1.64, 2.07 | 0.83, 0.83, 1.04 |
+
+A hundred million rows through a pipe, each of which gave a triple, peaked at 156 MiB with `--memory 256MiB`, in one run on busy cores.
+128 further variants of a sample sheet and of KGX edges were loaded. None was misread, apart from the row of totals.

@@ -67,3 +67,12 @@ These are the bytes that Jena 4.5 sent for a join of three rows with 80,000 trip
 | a path with `?`, which is sent no values | 23,615,291 | the same |
 
 **Cost.** Such a pattern now takes a request for every few hundred rows, where it took one. With very many rows and a small answer, or a join on dates alone, that is slower. A subquery inside the `SERVICE` brings the single request back.
+
+### Paths with `*`
+
+No end of such a path was sent, since in no steps it leads from any value that is put in. That left out the commonest pattern of all, `?taxon rdfs:subClassOf* taxon:9606`. Two cases come to the same as a join:
+the other end is an IRI, which the path gives in no steps anyway, or a triple pattern for the same graph has the variable as its subject or object, so that only the endpoint's own nodes can match.
+
+At Oxigraph 0.5 with 270,000 triples, `?p :w ?n; :up* ?z` for two rows took 170 MB. With the values sent, that pattern takes 6 kB. 23 patterns, each joined with 2 or 3 rows and with 1,499, gave the rows that Oxigraph gives for the whole query; six of them have these paths. Jena and Virtuoso were not tried with them.
+
+**Still sent no values:** a variable that an expression reads, and patterns with `MINUS`, `EXISTS`, `VALUES` or a subquery. The standard would often allow it. For the first, the operator would have to be told to send only IRIs.
