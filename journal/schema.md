@@ -18,7 +18,25 @@ A sample is whatever a `LIMIT` finds first, so it leans to the low ids of a few 
 
 ## Times
 
-By `scripts/trust-costs`, on six nodes of one idle machine, the description of 100 million triples takes 1.4 to 1.6 s, and 2.3 s the first time. **That misses the aim of one second.**
-It is 225 sampling queries, six at a time, and 6 MB of N-Triples. A million triples, all joined, take 1.0 s. Neither has been profiled. Data in named graphs was not timed, and there a count must drop duplicates.
+The first version took 1.4 to 1.6 s for 100 million triples, against an aim of one. On busy cores a third of that went on parsing its own Turtle, to write it again as 6 MB of triples.
+And the 225 sampling queries were awaited by one task, so the entry node coordinated them all on one core.
+
+Now Turtle goes out as it is written, 2 MB. Each query has a task, and one query finds the properties and datatypes of ten classes. The links keep a query for each class, since under a shared limit the large classes would crowd out the rare ones.
+Both versions give the same 2,767 properties of classes, 1,920 datatypes and 20,194 links.
+
+These are seconds on six nodes that share eight quiet cores. Each version was started three times, in turn, and asked four times for Turtle and then once for N-Triples, which the workbench takes.
+
+| 100 million triples | | first after a start | later | N-Triples |
+| --- | --- | --- | --- | --- |
+| in the default graph | before | 2.01, 1.39, 1.25 | 0.86 to 0.97 | 0.88 to 0.94 |
+| | now | 0.87, 0.67, 0.69 | 0.38 to 0.52 | 0.50 to 0.51 |
+| in four named graphs | before | 1.45, 1.53, 1.65 | 0.92 to 1.12 | 0.93 to 1.00 |
+| | now | 1.08, 1.00, 1.02 | 0.42 to 0.63 | 0.55 to 0.62 |
+
+N-Triples still takes the long way, so the queries' part of the gain is about 0.4 s, and the Turtle's 0.1. The tasks and the tens were not timed apart in the server. Sent by a client, the tens halved the time of their queries.
+
+**Two cases miss the aim.** With `graph=` for all four graphs it takes 1.2 s, and with a token that may read three of them 3.3 to 4.5 s. For such a token the counts are scans, and a sample's time grows with the size of its class.
+
+`sparql-llm` 0.1.4 reads the description if that is given as its `void_file`. Given only the endpoint it finds nothing, since it looks in the data and in the service description. Its own query runs in rdflib, which took 6 s for 1,259 classes.
 
 A first version had no bound on the links of a small store. On 300,000 triples a node of 256 MiB refused it, so it now has the commonest 10,000.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::http::StatusCode;
-use hexad_log::ReadPoint;
+use hexad_log::{ReadPoint, Warrant};
 use hexad_model::{AllowedGraphs, AnswerRows, CommitNumber, Error, GraphRule, Result, SnapshotName};
 use hexad_node::{AnswerSink, Explain, QueryRequest, ReadScope, SnapshotChoice, Statement, despite_overload};
 use hexad_runtime::{Pool, Reservation};
@@ -19,6 +19,7 @@ const CELL_BYTES: usize = 3 * size_of::<Term>();
 /// One answer may take one part in so many of the memory for queries.
 const POOL_PARTS: usize = 16;
 
+#[derive(Clone)]
 pub struct Reading {
     server: Arc<Server>,
     job: Arc<Job>,
@@ -132,7 +133,15 @@ impl Reading {
     }
 
     /// A `LIMIT` may take any rows. The default graph is the union of all if `is_union`.
+    ///
+    /// It has a task of its own, so that queries which are awaited together are not all coordinated on one core.
     pub async fn select(&self, text: String, is_union: bool) -> Result<Rows> {
+        let this = self.clone();
+        let work = async move { this.parse_and_run(text, is_union).await };
+        self.server.node.env().tasks.spawn(Warrant::scope(Warrant::current(), work)).await
+    }
+
+    async fn parse_and_run(&self, text: String, is_union: bool) -> Result<Rows> {
         let node = &self.server.node;
         let (mut memory, bytes_max) = (node.env().memory.empty(Pool::Query), self.bytes_max());
         let parse = move || {

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use futures::{StreamExt, TryStreamExt, stream, try_join};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream, try_join};
 use hexad_model::Result;
 use oxrdf::Term;
 
@@ -22,6 +22,8 @@ const SAMPLED_TERMS_MAX: usize = 200;
 const LINKS_MAX: usize = 100;
 /// The same for a small store, unless its client asks for everything.
 const ALL_LINKS_MAX: usize = 10_000;
+/// One class's sample has too few rows to pay for the stages of a query.
+const CLASSES_IN_A_QUERY: usize = 10;
 const QUERIES_AT_ONCE: usize = 6;
 const GRAPHS_MAX: usize = 10_000;
 /// With more graphs than this, each has only its size.
@@ -146,26 +148,31 @@ impl Schema {
                 "{{ SELECT {keys} {{ {pattern} }} GROUP BY {keys} ORDER BY DESC(COUNT(*)) LIMIT {LINKS_MAX} }}"
             )
         };
-        let of_class = |class: &String| {
-            let triples = format!("{{ SELECT ?s {{ ?s a {class} }} LIMIT {SAMPLED_MEMBERS} }} ?s ?p ?o");
-            let links = commonest("?p ?class", &format!("{triples} . ?o a ?class"));
-            format!(
-                "{{ SELECT DISTINCT ?p ?datatype {{ {triples} {DATATYPE} }} }} UNION {links} BIND({class} AS ?c)"
-            )
+        let members = |class: &str| format!("{{ SELECT ?s {{ ?s a {class} }} LIMIT {SAMPLED_MEMBERS} }}");
+        let of_classes = |classes: &[&String]| {
+            let arms = Vec::from_iter(classes.iter().map(|it| format!("{{ {} BIND({it} AS ?c) }}", members(it))));
+            format!("SELECT DISTINCT ?c ?p ?datatype {{ {} ?s ?p ?o {DATATYPE} }}", arms.join(" UNION "))
+        };
+        let of_class = |class: &&String| {
+            let links = commonest("?p ?class", &format!("{} ?s ?p ?o . ?o a ?class", members(class)));
+            format!("{links} BIND({class} AS ?c)")
         };
         let of_property = |property: &String| {
             let triples = format!("{{ SELECT ?s ?o {{ ?s {property} ?o }} LIMIT {SAMPLED_TRIPLES} }}");
             let pattern = format!("{triples} ?s a ?c OPTIONAL {{ ?o a ?class }} {DATATYPE}");
             format!("{} BIND({property} AS ?p)", commonest("?c ?class ?datatype", &pattern))
         };
-        let patterns = classes.into_iter().map(of_class).chain(properties.into_iter().map(of_property));
-        let queries =
-            Vec::from_iter(patterns.map(|pattern| data.select("?c ?p ?class ?datatype ?n", &pattern)));
-        let mut answers = stream::iter(queries)
-            .map(|query| reading.select(query, data.is_union()))
-            .buffered(QUERIES_AT_ONCE);
-        while let Some(rows) = answers.try_next().await? {
-            self.is_cut |= rows.rows.len() >= LINKS_MAX;
+        // Each comes with the number of rows at which it stops.
+        let patterns = (classes.chunks(CLASSES_IN_A_QUERY).map(|it| (of_classes(it), usize::MAX)))
+            .chain(properties.into_iter().map(|it| (of_property(it), LINKS_MAX)))
+            .chain(classes.iter().map(|it| (of_class(it), LINKS_MAX)));
+        let select = |(pattern, rows_max): (String, usize)| {
+            let query = data.select("?c ?p ?class ?datatype ?n", &pattern);
+            reading.select(query, data.is_union()).map_ok(move |rows| (rows, rows_max))
+        };
+        let mut answers = stream::iter(Vec::from_iter(patterns)).map(select).buffered(QUERIES_AT_ONCE);
+        while let Some((rows, rows_max)) = answers.try_next().await? {
+            self.is_cut |= rows.rows.len() == rows_max;
             self.add_uses(rows, |usage, cells, _| {
                 usage.classes.extend(cells[0].take().map(|it| (it, None)));
                 usage.datatypes.extend(cells[1].take().map(|it| (it, None)));

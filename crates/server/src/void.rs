@@ -16,7 +16,7 @@ use crate::audit::Note;
 use crate::connections::Connection;
 use crate::parameters::{Parameters, header_list, own_url};
 use crate::reading::{Data, Reading, hold};
-use crate::results::Shape;
+use crate::results::{Format, Shape};
 use crate::running::{Job, Kind};
 use crate::schema::{Graph, Schema, Use};
 use crate::{Problem, Server, conditions, description, negotiation, unsupported};
@@ -60,7 +60,11 @@ pub async fn handle(server: &Arc<Server>, head: &Parts) -> Result<Response, Prob
         let warning =
             Some(schema.remarks().join(", and ")).filter(|it| !it.is_empty()).map(|it| [(WARNING, it)]);
         let write = move || {
-            Ok::<_, Problem>((description::in_format(&turtle(&schema, &base, &endpoint), format)?, memory))
+            let text = match (turtle(&schema, &base, &endpoint), format) {
+                (turtle, Format::Turtle) => turtle.into_bytes(),
+                (turtle, _) => description::in_format(&turtle, format)?,
+            };
+            Ok::<_, Problem>((text, memory))
         };
         let (text, _memory) = env.tasks.blocking(write).await?;
         let headers = [(header::CONTENT_TYPE, format.content_type()), (header::VARY, "Accept")];
@@ -72,28 +76,31 @@ pub async fn handle(server: &Arc<Server>, head: &Parts) -> Result<Response, Prob
 
 fn turtle(schema: &Schema, base: &NamedNode, endpoint: &NamedNode) -> String {
     let mut out = format!(
-        "BASE {base} PREFIX : <http://rdfs.org/ns/void#> PREFIX ext: <http://ldf.fi/void-ext#>
-         PREFIX sd: <http://www.w3.org/ns/sparql-service-description#> PREFIX rdfs: <http://www.w3.org/2000/01/rdf-schema#>
-         <> a :DatasetDescription ; <http://xmlns.com/foaf/0.1/primaryTopic> <#dataset> .
-         <#dataset> a :Dataset ; :sparqlEndpoint {endpoint} ; :triples {}",
+        "@base {base} .\n\
+         @prefix : <http://rdfs.org/ns/void#> .\n\
+         @prefix ext: <http://ldf.fi/void-ext#> .\n\
+         @prefix rdfs: <http://www.w3.org/2000/01/rdf-schema#> .\n\
+         @prefix sd: <http://www.w3.org/ns/sparql-service-description#> .\n\
+         <> a :DatasetDescription; <http://xmlns.com/foaf/0.1/primaryTopic> <#dataset> .\n\
+         <#dataset> a :Dataset; :sparqlEndpoint {endpoint}; :triples {}",
         schema.triples
     );
     schema
         .remarks()
         .into_iter()
-        .for_each(|remark| _ = write!(out, "; rdfs:comment {}", Literal::from(remark)));
+        .for_each(|remark| _ = write!(out, ";\n  rdfs:comment {}", Literal::from(remark)));
     write_properties(&mut out, &schema.properties);
     for (class, entities) in &schema.classes {
-        let _ = write!(out, "; :classPartition [ :class {class}; :entities {entities}");
+        let _ = write!(out, ";\n  :classPartition [ :class {class}; :entities {entities}");
         for (property, Use { triples, classes, datatypes }) in schema.uses.get(class).into_iter().flatten() {
             let size =
                 |triples: &Option<u64>| triples.map(|it| format!("; :triples {it}")).unwrap_or_default();
-            let _ = write!(out, "; :propertyPartition [ :property {property}{}", size(triples));
+            let _ = write!(out, ";\n    :propertyPartition [ :property {property}{}", size(triples));
             classes
                 .iter()
-                .for_each(|(it, n)| _ = write!(out, "; :classPartition [ :class {it}{} ]", size(n)));
+                .for_each(|(it, n)| _ = write!(out, ";\n      :classPartition [ :class {it}{} ]", size(n)));
             datatypes.iter().for_each(|(it, n)| {
-                _ = write!(out, "; ext:datatypePartition [ ext:datatype {it}{} ]", size(n))
+                _ = write!(out, ";\n      ext:datatypePartition [ ext:datatype {it}{} ]", size(n))
             });
             out += " ]";
         }
@@ -102,19 +109,19 @@ fn turtle(schema: &Schema, base: &NamedNode, endpoint: &NamedNode) -> String {
     for (number, Graph { name, triples, classes, properties }) in schema.graphs.iter().enumerate() {
         let _ = write!(
             out,
-            " . <#dataset> :subset _:graph-{number}; sd:namedGraph [ a sd:NamedGraph; sd:name {name}; sd:graph _:graph-{number} ]"
+            " .\n<#dataset> :subset _:graph-{number}; sd:namedGraph [ a sd:NamedGraph; sd:name {name}; sd:graph _:graph-{number} ]"
         );
-        let _ = write!(out, " . _:graph-{number} a sd:Graph; sd:name {name}; :triples {triples}");
+        let _ = write!(out, " .\n_:graph-{number} a sd:Graph; sd:name {name}; :triples {triples}");
         write_properties(&mut out, properties);
         classes
             .iter()
-            .for_each(|(class, n)| _ = write!(out, "; :classPartition [ :class {class}; :entities {n} ]"));
+            .for_each(|(class, n)| _ = write!(out, ";\n  :classPartition [ :class {class}; :entities {n} ]"));
     }
-    out + " ."
+    out + " .\n"
 }
 
 fn write_properties(out: &mut String, sizes: &[(String, u64)]) {
     sizes.iter().for_each(|(property, n)| {
-        _ = write!(out, "; :propertyPartition [ :property {property}; :triples {n} ]")
+        _ = write!(out, ";\n  :propertyPartition [ :property {property}; :triples {n} ]")
     });
 }
