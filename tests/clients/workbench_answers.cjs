@@ -338,6 +338,20 @@ const checks = {
     await see(page, `${TAB} tbody tr:only-child`, "2998");
   },
 
+  async simpleViewKeepsTheSortAndTheFilter(page) {
+    for (const [length, first] of [[300, "277"], [3000, "2977"]]) {
+      const top = (text) => see(page, `${TAB} table:not([aria-busy]) tbody tr:first-child td:last-child`, new RegExp(`^"?${text}\\b`));
+      await run(page, `SELECT ?n { ${numbers(length)} } ORDER BY ?n`);
+      await top("0");
+      for (const text of ["0", length - 1]) await page.locator(`${TAB} th`, { hasText: /^n$/ }).click(), await top(text);
+      await page.fill(`${TAB} .tableFilter`, "77");
+      await top(first);
+      await page.getByText("Simple view").click();
+      assert.equal(await page.inputValue(`${TAB} .tableFilter`), "77");
+      await top(first);
+    }
+  },
+
   async previewsTakeAnyRows(page) {
     const previews = [];
     page.on("request", (request) => /LIMIT (1|20|21)\b/.test(request.postData() ?? "") && previews.push(request.url()));

@@ -11,7 +11,7 @@ import { byId, count, currentToken, element, sparql } from "./page.js";
 import { PlanView } from "./plan.js";
 import { inferenceOf, readsAllGraphs, settingsOf, settledParameters, showSettings, takeAllowLoss } from "./settings.js";
 import { curlCommand, shareableLink } from "./sharing.js";
-import { filterByNames, measureWhenShown, sortByValue } from "./table.js";
+import { filterByNames, keepSortAndFilter, measureWhenShown, sortByValue } from "./table.js";
 import { declared, examples, storedPrefixes } from "./vocabulary.js";
 
 const { Yasqe, Yasr } = Yasgui;
@@ -34,7 +34,7 @@ const longAnswers = new WeakMap();
 showLongAnswers(Yasr, (yasr) => longAnswers.get(yasr));
 completeFromTheStore(Yasqe);
 drawCellsAsText(Yasr.plugins.table);
-for (const mend of [sortByValue, filterByNames, measureWhenShown]) mend(Yasr.plugins.table.prototype);
+for (const mend of [sortByValue, filterByNames, measureWhenShown, keepSortAndFilter]) mend(Yasr.plugins.table.prototype);
 // The table's own CSV leaves out rows in which nothing is bound, and the "_:" of blank nodes.
 const downloadAsShown = Yasr.prototype.download;
 Yasr.prototype.download = function () {

@@ -44,6 +44,20 @@ export function filterByNames(table) {
   };
 }
 
+/** The switches above the table make a new one. @param {any} table The plugin's prototype. */
+export function keepSortAndFilter(table) {
+  const { draw } = table;
+  /** @this {any} @param {object} choices */
+  table.draw = function (choices) {
+    const isSame = this.dataTable && this.drawnResults === this.yasr.results;
+    const [order, words] = isSame ? [this.dataTable.order(), this.tableFilterField.value] : [[], ""];
+    this.drawnResults = this.yasr.results;
+    draw.call(this, choices);
+    if (order.length) this.dataTable.order(order).draw();
+    if (words) Object.assign(this.tableFilterField, { value: words }).oninput();
+  };
+}
+
 /** @param {any} table The plugin's prototype. */
 export function measureWhenShown(table) {
   const { draw } = table;
