@@ -33,3 +33,11 @@ The others ran on a busy machine, so theirs are only orders of magnitude.
 | --- | --- | --- | --- |
 | 1 million | 0.08 to 0.13 s | 10 to 18 s, after 24 s of parsing | 91 s of CPU, with parsing |
 | 100 million | 4.0 to 4.3 s, against an aim of 30 | not run | not run |
+
+A later comparison ran on four quiet cores, with a million triples and one bound tightened. All three found 281 results. These are three runs each, in seconds.
+
+| hexad, six nodes | Jena 4.5, after 7.7 s of parsing | pySHACL 0.40, after 29 s of parsing |
+| --- | --- | --- |
+| 0.08, 0.07, 0.07 | 3.3, 2.6, 2.6 | 23, 23, 23 |
+
+Jena and pySHACL shared the cores for a part of that. On eight quiet cores, 100 million triples took 3.5 to 4.1 s, just after a start.
