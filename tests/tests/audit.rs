@@ -196,6 +196,32 @@ fn every_answer_that_left_has_its_record_after_a_kill_and_a_silent_node_is_named
 }
 
 #[test]
+fn the_list_says_which_records_left_with_a_disk_or_a_node() {
+    let cluster = audited(4);
+    let remarks = |since: &str| {
+        let output = cluster.hexad(&["audit", "--since", since, "--endpoint", cluster.url(1)]);
+        assert!(output.status.success());
+        String::from_utf8(output.stderr).unwrap()
+    };
+    let read = || {
+        cluster.request(3, "GET", "/store?graph=urn:donors").send().ok();
+        records(&cluster, &["--graph=urn:donors"]).pop().unwrap()["time"].as_str().unwrap().to_owned()
+    };
+    let time = read();
+    assert_eq!(remarks(&time), "");
+
+    cluster.kill(3);
+    std::fs::remove_dir_all(cluster.data_dir(3)).unwrap();
+    cluster.up_with(&["--replaces-lost-disk"]);
+    assert!(remarks(&time).contains("when the records of node 3 begin"));
+    let time = read();
+    assert_eq!(remarks(&time), "");
+
+    assert!(run(&cluster, &["cluster", "retire", "4"]).contains("audit/"));
+    assert!(remarks(&time).contains("node 4, which has been retired"));
+}
+
+#[test]
 fn a_node_that_cannot_record_gives_out_no_data_until_it_can() {
     let cluster = audited(1);
     let (folder, moved) = (folder(&cluster, 1), cluster.dir().join("moved"));

@@ -192,7 +192,7 @@ impl Tasks {
         downcast(self.run_blocking(Urgency::Ordinary, Box::new(|| erase(work()))).await)
     }
 
-    /// As [`Tasks::blocking`], on threads that are kept for the commit log's syncs.
+    /// As [`Tasks::blocking`], on threads that are kept for the syncs of the commit log and of the audit.
     pub async fn urgent<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         downcast(self.run_blocking(Urgency::Urgent, Box::new(|| erase(work()))).await)
     }

@@ -82,7 +82,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use admin::tokens::{check_token_name, new_token, parse_token_lifetime, token_hash};
 pub use admin::{NOT_MEMBERS, ORDER_STUCK};
-pub use audit::{AuditPage, AuditRecord};
+pub use audit::{AuditNodes, AuditPage, AuditRecord};
 pub use listen::Listener;
 pub use oidc::check_provider;
 pub use prefixes::PREFIXES_USED_MAX;

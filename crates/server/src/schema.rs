@@ -150,7 +150,8 @@ impl Schema {
         };
         let members = |class: &str| format!("{{ SELECT ?s {{ ?s a {class} }} LIMIT {SAMPLED_MEMBERS} }}");
         let of_classes = |classes: &[&String]| {
-            let arms = Vec::from_iter(classes.iter().map(|it| format!("{{ {} BIND({it} AS ?c) }}", members(it))));
+            let arms =
+                Vec::from_iter(classes.iter().map(|it| format!("{{ {} BIND({it} AS ?c) }}", members(it))));
             format!("SELECT DISTINCT ?c ?p ?datatype {{ {} ?s ?p ?o {DATATYPE} }}", arms.join(" UNION "))
         };
         let of_class = |class: &&String| {

@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use hexad_model::{GraphRule, NodeId};
-use hexad_server::{AuditPage, AuditRecord};
+use hexad_server::{AuditNodes, AuditPage, AuditRecord};
 use humantime_serde::re::humantime;
 use reqwest::Method;
 
@@ -39,6 +39,13 @@ pub struct Args {
     endpoint: Endpoint,
 }
 
+impl Args {
+    /// As the nodes write times, which sort as texts.
+    fn since_text(&self) -> Option<String> {
+        self.since.map(|it| humantime::format_rfc3339_micros(it).to_string())
+    }
+}
+
 fn parse_time(text: &str) -> Result<SystemTime> {
     let ago = humantime::parse_duration(text).ok().and_then(|ago| SystemTime::now().checked_sub(ago));
     let text = text.trim_end_matches("+00:00");
@@ -54,6 +61,8 @@ fn parse_time(text: &str) -> Result<SystemTime> {
 /// One node's records, which are in the order of their times.
 struct Source {
     node: NodeId,
+    /// The time before which it has none, once it has answered.
+    begins: Option<String>,
     records: VecDeque<AuditRecord>,
     /// Where its next page begins, if it has one.
     next: Option<String>,
@@ -66,19 +75,21 @@ impl Source {
         while self.records.is_empty()
             && let Some(after) = self.next.take()
         {
-            let since = args.since.map(|it| humantime::format_rfc3339_micros(it).to_string());
             let request = (client.get(format!("{}/admin/audit/{}", args.endpoint.base_url(), self.node)))
                 .query(&[
                     ("after", &Some(after)),
                     ("user", &args.user),
                     ("query", &args.query),
-                    ("since", &since),
+                    ("since", &args.since_text()),
                 ])
                 .query(&Vec::from_iter(args.graph.iter().map(|rule| ("graph", rule.to_string()))));
             let page =
                 async { anyhow::Ok(checked(request.send().await?, "").await?.json::<AuditPage>().await?) };
             match page.await {
-                Ok(page) => (self.records, self.next) = (page.records.into(), page.next),
+                Ok(page) => {
+                    self.begins.get_or_insert(page.begins);
+                    (self.records, self.next) = (page.records.into(), page.next);
+                }
                 Err(error) => self.failure = Some(error),
             }
         }
@@ -86,10 +97,17 @@ impl Source {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let nodes: Vec<NodeId> = args.endpoint.call(Method::GET, "/admin/audit").await?.json().await?;
+    let AuditNodes { members, retired } =
+        args.endpoint.call(Method::GET, "/admin/audit").await?.json().await?;
     let client = args.endpoint.client_builder()?.read_timeout(CALL_TIMEOUT).build()?;
-    let source = |node| Source { node, records: VecDeque::new(), next: Some("0-0".into()), failure: None };
-    let mut sources = Vec::from_iter(nodes.into_iter().map(source));
+    let source = |node| Source {
+        node,
+        begins: None,
+        records: VecDeque::new(),
+        next: Some("0-0".into()),
+        failure: None,
+    };
+    let mut sources = Vec::from_iter(members.into_iter().map(source));
     stream::iter(&mut sources).for_each_concurrent(NODES_AT_ONCE, |source| source.fill(&args, &client)).await;
     let mut out = BufWriter::new(stdout().lock());
     while let Some(oldest) = sources
@@ -118,6 +136,11 @@ pub async fn run(args: Args) -> Result<()> {
         oldest.fill(&args, &client).await;
     }
     out.flush()?;
+    for node in retired {
+        eprintln!(
+            "warning: the list lacks the records of node {node}, which has been retired; they are in audit/ in its folder"
+        );
+    }
     let failures = Vec::from_iter(
         sources.iter().filter_map(|it| Some(format!("node {}: {:#}", it.node, it.failure.as_ref()?))),
     );
@@ -126,5 +149,13 @@ pub async fn run(args: Args) -> Result<()> {
         "the list lacks the records of nodes that could not be asked:\n{}",
         failures.join("\n")
     );
+    if let Some(last) = sources.iter().max_by_key(|it| &it.begins).filter(|it| it.begins > args.since_text())
+        && let Some(time) = &last.begins
+    {
+        eprintln!(
+            "note: the list is complete only since {time}, when the records of node {} begin",
+            last.node
+        );
+    }
     Ok(())
 }

@@ -86,7 +86,9 @@ async fn retire(args: &Args, endpoint: &Endpoint) -> Result<String> {
     let outsiders = first.headers().get(hexad_server::NOT_MEMBERS).cloned();
     eprintln!("Moving their replicas and votes to other nodes. Interrupting this stops only the wait.");
     endpoint.see_through_after(first, Method::DELETE, &path).await?;
-    let Some(outsiders) = outsiders else { return Ok("Retired; their folders can be deleted.".into()) };
+    let Some(outsiders) = outsiders else {
+        return Ok("Retired; their folders can be deleted, but first keep audit/ of any that has one.".into());
+    };
     Ok(format!(
         "Retired. Nodes {} were not members, and have handed nothing over: if a recovery gave them up, their folders may \
          hold the only copy of some writes.",

@@ -3,6 +3,7 @@
 //! A file takes twice the room that it is meant to fill. If the disk has none for the next, the second half is what has been
 //! set aside. A crash may leave a part of a line, whose answer never left.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,9 +14,9 @@ use hexad_runtime::{Disk, Env, File, WallClock};
 use parking_lot::Mutex;
 use ring::hmac;
 use tokio::sync::{Notify, SetOnce};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
-use super::{AuditRecord, now, wait};
+use super::{AuditRecord, time_text, wait};
 
 pub const FOLDER: &str = "audit";
 const KEY_FILE: &str = "audit/key";
@@ -23,9 +24,12 @@ const FILE_BYTES: u64 = 16 << 20;
 const FILE_AGE_MAX: Duration = Duration::from_hours(24);
 /// With this much waiting, the disk has stalled.
 const WAITING_BYTES_MAX: usize = 1 << 20;
-/// While requests overlap, syncs begin at least this far apart, since each costs as much CPU as a short query. See
-/// journal/audit.md.
-const SYNC_GAP: Duration = Duration::from_millis(2);
+/// A sync costs about as much CPU as a short query. So a record waits for those of other requests that are under way, for this
+/// long at most, and for none that is older. See journal/audit.md.
+const COMPANY_TIME_MAX: Duration = Duration::from_millis(5);
+/// With so many, it waits for no more.
+const COMPANY_RECORDS: usize = 32;
+const RETRY_GAP: Duration = Duration::from_millis(2);
 const TIDY_GAP_MAX: Duration = Duration::from_secs(10);
 
 /// It is set once some records are durable, or have failed.
@@ -33,7 +37,7 @@ pub type Synced = Arc<SetOnce<Result<()>>>;
 
 #[derive(Default)]
 pub struct Files {
-    waiting: Mutex<Batch>,
+    waiting: Mutex<Waiting>,
     has_work: Notify,
     key: SetOnce<hmac::Key>,
     is_failing: AtomicBool,
@@ -41,32 +45,66 @@ pub struct Files {
 }
 
 #[derive(Default)]
+struct Waiting {
+    batch: Batch,
+    /// When each request that will bring a record began, by the numbers that [`Files::expect`] gave out.
+    expected: BTreeMap<u64, Instant>,
+    last_number: u64,
+}
+
+#[derive(Default)]
 struct Batch {
     lines: Vec<u8>,
     records: usize,
+    first_at: Option<Instant>,
     synced: Synced,
 }
 
+impl Waiting {
+    /// Until when the batch should wait for further records, if at all.
+    fn expects_company_until(&self) -> Option<Instant> {
+        let (first_at, (_, &youngest)) = (self.batch.first_at?, self.expected.last_key_value()?);
+        let until = first_at.min(youngest) + COMPANY_TIME_MAX;
+        (self.batch.records < COMPANY_RECORDS && Instant::now() < until).then_some(until)
+    }
+}
+
 impl Files {
+    /// A request begins. Give the number to [`Self::expect_no_more`] before its record is added.
+    pub fn expect(&self) -> u64 {
+        let Waiting { expected, last_number, .. } = &mut *self.waiting.lock();
+        *last_number += 1;
+        expected.insert(*last_number, Instant::now());
+        *last_number
+    }
+
+    pub fn expect_no_more(&self, number: u64) {
+        self.waiting.lock().expected.remove(&number);
+    }
+
     /// It gets its time here, so that a file is in the order of those.
     pub fn add(&self, record: AuditRecord, clock: WallClock) -> Synced {
-        let mut batch = self.waiting.lock();
+        let mut waiting = self.waiting.lock();
+        let batch = &mut waiting.batch;
         if batch.lines.len() > WAITING_BYTES_MAX {
             return Arc::new(SetOnce::new_with(Some(Err(Error::Disk("the disk has stalled".into())))));
         }
-        serde_json::to_writer(&mut batch.lines, &AuditRecord { time: now(clock), ..record })
+        serde_json::to_writer(&mut batch.lines, &AuditRecord { time: time_text(clock.now()), ..record })
             .expect("it is plain data");
         batch.lines.push(b'\n');
         batch.records += 1;
-        self.has_work.notify_one();
-        batch.synced.clone()
+        batch.first_at.get_or_insert_with(Instant::now);
+        if batch.records == 1 || waiting.expects_company_until().is_none() {
+            self.has_work.notify_one();
+        }
+        waiting.batch.synced.clone()
     }
 
     /// For all that has been added, and for one more try of the disk.
     pub fn flush(&self) -> Synced {
-        let batch = self.waiting.lock();
+        let waiting = self.waiting.lock();
         self.has_work.notify_one();
-        batch.synced.clone()
+        waiting.batch.synced.clone()
     }
 
     /// If the request `must_be_recorded`, this fails while the disk does. So a write is refused before it changes anything.
@@ -89,13 +127,13 @@ impl Files {
         let mut writer =
             Writer { disk: env.disk.clone(), keep, current: None, needs_break: false, tidied_at: None };
         loop {
-            let (Batch { lines, records, synced }, began) =
-                (std::mem::take(&mut *self.waiting.lock()), Instant::now());
+            let (Batch { lines, synced, .. }, began) =
+                (std::mem::take(&mut self.waiting.lock().batch), Instant::now());
             let (this, time) = (self.clone(), env.clock.now());
             let outcome;
             (writer, outcome) = env
                 .tasks
-                .blocking(move || {
+                .urgent(move || {
                     let outcome = writer.write(&this, &lines, time, began);
                     (writer, outcome)
                 })
@@ -103,12 +141,15 @@ impl Files {
             if let (Err(error), false) = (&outcome, self.is_failing.swap(outcome.is_err(), Relaxed)) {
                 tracing::error!(%error, "the audit cannot be written, so this node gives out no data");
             }
-            let is_pacing = records > 1 || outcome.is_err();
             let _ = synced.set(outcome);
-            if is_pacing {
-                sleep_until(began + SYNC_GAP).await;
+            if self.is_failing() {
+                sleep_until(began + RETRY_GAP).await;
             }
             let _ = timeout(tidy_gap(keep), self.has_work.notified()).await;
+            let company = || self.waiting.lock().expects_company_until();
+            while let Some(until) = company() {
+                let _ = timeout_at(until, self.has_work.notified()).await;
+            }
         }
     }
 }

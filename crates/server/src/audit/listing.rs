@@ -1,5 +1,6 @@
-//! `/admin/audit` lists the members, and `/admin/audit/{node}` gives a page of that one's records.
+//! `/admin/audit` lists the nodes, and `/admin/audit/{node}` gives a page of that one's records.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -26,7 +27,16 @@ const PAGES_MAX: usize = 64;
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
+pub struct AuditNodes {
+    pub members: Vec<NodeId>,
+    /// Their records are only in their folders.
+    pub retired: Vec<NodeId>,
+}
+
+#[derive(Serialize, Deserialize)]
 pub struct AuditPage {
+    /// The node has no record from before this time: they are too old, or it had another disk, or no audit.
+    pub begins: String,
     pub records: Vec<AuditRecord>,
     /// The `after` of the next page.
     pub next: Option<String>,
@@ -52,7 +62,7 @@ impl Message for ReadAudit {
 }
 
 pub fn routes() -> Router<Arc<Server>> {
-    Router::new().route("/admin/audit", get(members)).route("/admin/audit/{node}", get(page))
+    Router::new().route("/admin/audit", get(nodes)).route("/admin/audit/{node}", get(page))
 }
 
 pub fn answer_peers(server: &Arc<Server>) {
@@ -64,9 +74,11 @@ fn is_off() -> Error {
     Error::Invalid("this node keeps no audit; set http.audit_keep, and start it again".into())
 }
 
-async fn members(State(server): State<Arc<Server>>) -> Result<Json<Vec<NodeId>>, Problem> {
+async fn nodes(State(server): State<Arc<Server>>) -> Result<Json<AuditNodes>, Problem> {
     server.audit.as_ref().ok_or_else(is_off)?;
-    Ok(Json(server.node.log().layout().placement.members().iter().map(|member| member.id).collect()))
+    let layout = server.node.log().layout();
+    let members = layout.placement.members().iter().map(|member| member.id).collect();
+    Ok(Json(AuditNodes { members, retired: layout.retired.iter().copied().collect() }))
 }
 
 async fn page(
@@ -111,34 +123,34 @@ impl ReadAudit {
         if let Some(text) = &mut self.query {
             *text = hash(&audit.files.key(false).await?, text.as_bytes());
         }
-        self.since =
-            self.since.max(files::micros(audit.clock.now()).saturating_sub(audit.keep.as_micros() as u64));
+        let now = files::micros(audit.clock.now());
+        let kept = now.saturating_sub(audit.keep.as_micros() as u64)..now;
         let (disk, memory) =
             (env.disk.read_only(), env.memory.reserve(Pool::Query, 6 * PAGE_BYTES as usize).await?);
         let read = move || {
             let _memory = memory;
-            Ok(serde_json::to_vec(&self.read(&disk)?).expect("it is plain data").into())
+            Ok(serde_json::to_vec(&self.read(&disk, kept)?).expect("it is plain data").into())
         };
         env.tasks.blocking(read).await
     }
 
-    fn read(&self, disk: &Disk) -> Result<AuditPage> {
-        let since = SystemTime::UNIX_EPOCH + Duration::from_micros(self.since);
-        let (since, graphs) =
-            (humantime::format_rfc3339_micros(since).to_string(), AllowedGraphs::new(self.graphs.clone()));
-        let all = files::list(disk)?;
+    fn read(&self, disk: &Disk, kept: Range<u64>) -> Result<AuditPage> {
+        let text = |micros| super::time_text(SystemTime::UNIX_EPOCH + Duration::from_micros(micros));
+        let (all, since_micros) = (files::list(disk)?, self.since.max(kept.start));
+        let begins = text(all.first().map_or(kept.end, |&begun| begun.max(kept.start)));
+        let (since, graphs) = (text(since_micros), AllowedGraphs::new(self.graphs.clone()));
         let first = all.partition_point(|&begun| begun < self.after.0);
         let (mut records, mut pages) = (Vec::new(), 0);
         for (number, &begun) in all.iter().enumerate().skip(first) {
             // The next file was begun after the last record of this one.
-            if all.get(number + 1).is_some_and(|&next| next < self.since) {
+            if all.get(number + 1).is_some_and(|&next| next < since_micros) {
                 continue;
             }
             let file = disk.open(files::path_of(begun))?;
             let (mut at, len) = (if begun == self.after.0 { self.after.1 } else { 0 }, file.len()?);
             while at < len {
                 if !records.is_empty() || pages == PAGES_MAX {
-                    return Ok(AuditPage { records, next: Some(format!("{begun}-{at}")) });
+                    return Ok(AuditPage { begins, records, next: Some(format!("{begun}-{at}")) });
                 }
                 let mut text = vec![0; PAGE_BYTES.min(len - at) as usize];
                 file.read_at(at, &mut text)?;
@@ -149,7 +161,7 @@ impl ReadAudit {
                 (at, pages) = (at + whole as u64, pages + 1);
             }
         }
-        Ok(AuditPage { records, next: None })
+        Ok(AuditPage { begins, records, next: None })
     }
 
     fn matches(&self, record: &AuditRecord, graphs: &AllowedGraphs) -> bool {

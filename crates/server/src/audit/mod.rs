@@ -10,7 +10,7 @@ mod listing;
 mod refusals;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use axum::extract::Request;
 use axum::http::request::Parts;
@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use self::files::Files;
-pub use self::listing::{AuditPage, answer_peers, routes};
+pub use self::listing::{AuditNodes, AuditPage, answer_peers, routes};
 use self::refusals::Refusals;
 use crate::access::Client;
 use crate::answer::COMMIT;
@@ -230,7 +230,7 @@ impl Audit {
         };
         let note = Note(Arc::new(Noted { key, facts: Mutex::default() }));
         request.extensions_mut().insert(note.clone());
-        let mut open = Open { audit: self, route, note, record: Some(record) };
+        let mut open = Open { audit: self, route, note, record: Some(record), number: self.files.expect() };
         if route == Route::TokenChange {
             request.extensions_mut().insert(Announcement(
                 self.files.clone(),
@@ -260,8 +260,8 @@ fn is_refusal(status: u16) -> bool {
     status >= 400
 }
 
-fn now(clock: WallClock) -> String {
-    humantime::format_rfc3339_micros(clock.now()).to_string()
+fn time_text(time: SystemTime) -> String {
+    humantime::format_rfc3339_micros(time).to_string()
 }
 
 async fn wait(synced: files::Synced) -> Result<()> {
@@ -301,12 +301,15 @@ struct Open<'a> {
     route: Route,
     note: Note,
     record: Option<AuditRecord>,
+    /// From [`Files::expect`].
+    number: u64,
 }
 
 impl Open<'_> {
     /// `None` if it gets no record of its own.
     fn close(&mut self, status: u16, commit: Option<u64>) -> Option<files::Synced> {
         let (record, Audit { files, refusals, clock, .. }) = (self.record.take()?, self.audit);
+        files.expect_no_more(self.number);
         let mut facts = self.note.0.facts.lock();
         let status = facts.status.map_or(status, |it| it.as_u16());
         if self.route == Route::Quiet && !matches!(status, 401 | 403) {
