@@ -16,6 +16,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Work that can wait](work-that-can-wait.md): equalities in filters are sought, and labels and projected text come last
 - [Ordered lists](ordered-lists.md): a top-k walks the first entries of a range, and stops at its threshold
 - [Work at size](work-at-size.md): edges into listed hubs stay where they are, a census that missed shards, the tops of hierarchies, quicker lists, and fifty more queries
+- [Lists that adjoin](adjoining-lists.md): quicker reading of lists, and the targets for queries beside the baseline and Virtuoso
 - [Derived structures](derived-structures.md): lists, columns and bitmaps in a shard of the full size, and hops that count in place
 - [Hubs at full size](hubs-at-size.md): more objects are spread, a quota for each task of a top-k, and `DISTINCT` by a bitmap
 - [A shard that is larger than memory](larger-than-memory.md)
