@@ -3,7 +3,7 @@
 **Problem.** After [the work at size](work-at-size.md), two counts and three chains still missed their targets. The evidence count was listed at 6.8 ms against the baseline's 4.7, so it might even have become slower.
 
 Figures are ms of CPU for a query over all nodes, without LTO or writes. Two nodes with two shards and 100 million triples shared four cores of their own with the client, on a busy machine, and the builds took turns.
-A round of a chain is 300, 200 or 40 random genes, and every other round repeats one query. One build's figure drifts by a third between sittings, so only figures of one sitting can be compared.
+A round of a chain is 300, 200 or 40 random genes, and a round of any other row repeats one query. One build's figure drifts by a third between sittings, so only figures of one sitting can be compared.
 
 **The evidence count had not become slower.** It took 3.5, 3.4 and 3.7 in a6ef1aed, against 3.8, 3.3 and 4.5 in 7c73128f. The two older figures were from different days.
 
@@ -56,7 +56,7 @@ One sitting, three rounds in turn. The answers that were compared, up to 20 for 
 | the first 20 of a class by IRI | 322, 323, 321 | 0.8, 0.8, 0.7 | 3: met |
 | `DISTINCT … LIMIT` on a chain | 35, 35, 33 | 2.7, 2.4, 2.4 | 15: met |
 
-The targets were set on a day when 7c73128f took 1.0 to 1.5 times as long as here. The last rows of the targets were measured on 10 million triples, each figure with a new seed of the varied mix.
+The targets were set on a day when 7c73128f took 0.9 to 1.5 times as long as here. The remaining targets were measured on 10 million triples, each figure with a new seed of the varied mix.
 
 | | 7c73128f | now | target |
 | --- | --- | --- | --- |
