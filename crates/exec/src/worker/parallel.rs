@@ -27,6 +27,8 @@ use crate::rows::Batch;
 const SPLIT_ROWS_MIN: f64 = 200_000.0;
 /// About how many index entries make a slice.
 const SLICE_ENTRIES: f64 = 65_536.0;
+/// A scan is cut into no more, since the list of its slices is not reserved.
+const SLICES_MAX: usize = 4096;
 /// Every slice builds its own hash table for a join, so the join must be small beside a slice.
 const BUILD_ROWS_MAX: usize = 16 << 10;
 /// Every slice has its own copy of the operators, which is not reserved.
@@ -97,7 +99,7 @@ pub(super) fn split<'a>(
     let slices = match (scan, source) {
         (Some(scan), _) => {
             let parts = (rows as f64 / context.worker.tuned(SLICE_ENTRIES)).ceil() as usize;
-            let scans = key_ranges(context, scan, parts)?;
+            let scans = key_ranges(context, scan, parts.min(SLICES_MAX))?;
             let count = scans.len() as u64;
             let slices = (1..).zip(scans).map(move |(number, scan)| {
                 context.note_progress(number, count);
