@@ -34,6 +34,20 @@ Each figure is one run of 4 or 5 s, in turn. The four runs of a row had four see
 
 With one thread a short query took 0.96 and 0.90 ms against 0.99 and 1.09, and 32 writers reached 558,000 and 532,000 triples/s against 547,000 and 446,000. The 71.7 ms were not traced.
 
+**On an idle machine it gains less.** These ran in turn with `scripts/measure`, on 16 cores beside the client's 16, with 30 million triples. No checked answer was wrong.
+
+| | four control threads, 5423a47a | one |
+| --- | --- | --- |
+| the main job's busy cores | 2.7, 2.8, 3.0 | 2.7, 2.7, 2.7 |
+| its p99, ms | 22.2, 20.9, 23.6 | 23.6, 22.9, 22.0 |
+| its writes' p99 | 23.9, 23.7, 28.1 | 25.2, 25.4, 25.2 |
+| CPU of a varied query, ms | 2.04, 2.18, 2.27 | 2.07, 2.05, 2.28 |
+| of a short one | 0.92, 1.00, 1.02 | 0.93, 0.90, 1.00 |
+| peak writes, thousand triples/s | 611, 596, 545 | 569, 548, 580 |
+| CPU of the whole run, s, by the host | 396, 410, 412 | 388, 382, 406 |
+
+By the medians that is 4% less CPU, and 4% fewer peak writes, which is within their spread. It was kept, since the main job took less in six of seven pairs and more in none. **It does not win back the 17%.**
+
 **A node now has one control thread for every 32 cores.** Nodes of up to four cores always had one, and so had every run on many machines. The price is that a large node's leader has one core for the log's messages and their TLS.
 
 - The queue gains nothing that shows, since a finished sync wakes the pool from outside, and tokio then wakes two threads anyway.

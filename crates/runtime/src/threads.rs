@@ -27,7 +27,7 @@ const NICENESS: i32 = 10;
 /// between two checks of the disk, or each check would start a thread.
 const IDLE_THREAD_LIFE: Duration = Duration::from_millis(1_250);
 /// A node has one control thread for this many cores. They mostly sleep, and a second one is woken in vain at most steps of a
-/// commit, which costs a tenth of the main job's CPU (journal/one-control-thread.md).
+/// commit, which costs 4 to 10% of the main job's CPU (journal/one-control-thread.md).
 const CORES_PER_CONTROL_THREAD: usize = 32;
 
 /// How many threads all the pools of this process have, including those that wait for the disk.
