@@ -79,3 +79,4 @@ So the `DROP` of an empty graph whose name has an id needs every shard. `hexad l
 **A wrong guess.** The counts seemed independent of what was left out, but a shard without any file lost its count. The test of a limited token's guesses found that.
 
 **Tests.** history: `idle_deletes`. replicas: `a_delete_that_was_idle_at_first_takes_what_is_inserted_before_its_commit`, which inserts at each of the delete's waits. `tests/known_bugs/fixed/R6-*`.
+With the leader's check taken out, that test of replicas loses a delete. Both simulations of purges hold for the seeds 0 to 99. One purged cluster of three nodes was rolled from 7c73128f, with small and large deletes at each step; CI does not repeat that.

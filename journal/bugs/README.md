@@ -199,3 +199,5 @@ The tables further down give the state at 7c73128f. These rows replace theirs.
 - The errors of a contested recovery still give positions in the log as commits. One run stalled for two minutes after a zone was killed during a split.
 - `scripts/many-loaders` miscounts commits across an election. `cluster up --nodes` counts retired machines when it chooses a zone.
 - On cores that were five to ten times overloaded, the `COPY` of ten million triples passed its 60 s (J50), and six tests of `algebra`, `hostile_queries` and `memory` failed after a minute or more. Those of the last two now have 600 s.
+
+None of these leads loses data. Only Virtuoso's spellings can cost rows, in a join with that endpoint.
