@@ -94,6 +94,8 @@ pub(super) struct Route {
 /// The least is the best. The fields are in order of importance.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct ReplicaRank {
+    /// The query gives up once all are. One that keeps stalling as a stand-in would otherwise never come up for its turn.
+    is_hopeless: bool,
     /// Its position among the query's failures. Replicas that have all failed are so tried in rotation.
     last_failure: Option<usize>,
     is_down: bool,
@@ -144,6 +146,7 @@ impl<'a> Router<'a> {
             let is_worth_waiting_for =
                 || is_near && node != self.me && latency < detour_time && self.peers.was_ready(node);
             ReplicaRank {
+                is_hopeless: self.verdict_on(node).is_some(),
                 last_failure: self.failures.iter().position(|failure| failure.node == node),
                 is_down: is_down && !is_worth_waiting_for(),
                 zones_last_failure: failed_zones.iter().rposition(|&failed| failed == zone),
@@ -597,6 +600,23 @@ mod tests {
             }
             sleep(3 * TIMEOUT_MIN).await;
         }
+    }
+
+    #[test]
+    fn a_replica_that_keeps_stalling_as_a_stand_in_gets_its_turn_and_the_query_ends() {
+        sim::run(1, async |world| {
+            let (_replicas, peers) = ([1, 2, 3].map(|node| start(&world, node)), start(&world, 7));
+            let (placement, mut router) = (placement(), router(&peers, 0));
+            for _ in 0..10 {
+                let replicas = router.choose(&placement).unwrap().replicas;
+                if let Err(error) = router.note_failure(&placement, &replicas, replicas[0], &behind()) {
+                    return assert!(matches!(error, Error::Overloaded(_)), "{error}");
+                }
+                router.note_stall(2);
+                sleep(TIMEOUT_MAX).await;
+            }
+            panic!("the query goes on until its deadline");
+        });
     }
 
     #[test]
