@@ -689,3 +689,9 @@ Each was compared with the test as it stood before any of its repairs. The log's
 
 Only seed 289 of the purges showed that such a file holds a purge up, and any change of timing could redraw it. `overruled_entries_hold_a_purge_up_until_they_are_removed` now demands it of every node.
 It plants the file. Two tries to make a cold start leave one, by cutting the leader off amid writes while the other voters restart, gave none in 99 rounds.
+
+## A second member that is doubted
+
+`the_entry_node_learns_which_member_is_frozen` demanded that the frozen member alone is shunned as the query ends. That failed with 8 of 25 shifts of its seed.
+A head names the member that was the last to answer, and the entry node shuns that one until it has answered a ping. In all nine failures that we traced, this took 2 to 5 ms.
+The frozen member must still be shunned at once. No other may be down, or be shunned for 10 ms, where a member that is taken for outrun is shunned for 250. The seed, the fault and the other demands and their times are unchanged.

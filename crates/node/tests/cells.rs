@@ -13,6 +13,7 @@ const NODES: NodeId = 42;
 const ENTRY: NodeId = 40;
 /// So many that rows wait at relays, whatever the order of the joins.
 const SUBJECTS: usize = 4_000;
+const PING_TIME_MAX: Duration = Duration::from_millis(10);
 const DEGREE: usize = 2;
 const PATHS: usize = SUBJECTS * DEGREE.pow(3);
 
@@ -64,12 +65,20 @@ fn the_entry_node_learns_which_member_is_frozen() {
             let those = |is: fn(&Peers, NodeId) -> bool| {
                 Vec::from_iter((1..=NODES).filter(|&id| is(entry.peers(), id)))
             };
-            assert_eq!(those(Peers::is_shunned), [victim], "the very next call must go round it");
+            let ended = Instant::now();
+            assert!(entry.peers().is_shunned(victim), "the very next call must go round it");
+            assert!(those(Peers::is_down).iter().all(|&id| id == victim));
             assert!(entry.failed_attempts() - failed_before <= 1);
             if entry.failed_attempts() > failed_before {
                 assert_eq!(those(Peers::is_down), [victim]);
             }
-            sleep(entry.peers().timeout()).await;
+            let timed_out = ended + entry.peers().timeout();
+            // A member that was the last to answer is doubted for the length of one ping.
+            while those(Peers::is_shunned) != [victim] {
+                assert!(ended.elapsed() < PING_TIME_MAX, "{:?} are shunned", those(Peers::is_shunned));
+                sleep(Duration::from_millis(1)).await;
+            }
+            tokio::time::sleep_until(timed_out).await;
             assert_eq!(those(Peers::is_down), [victim]);
             world.resume(victim);
             forgive(&entry, victim).await;
