@@ -695,3 +695,4 @@ It plants the file. Two tries to make a cold start leave one, by cutting the lea
 `the_entry_node_learns_which_member_is_frozen` demanded that the frozen member alone is shunned as the query ends. That failed with 8 of 25 shifts of its seed.
 A head names the member that was the last to answer, and the entry node shuns that one until it has answered a ping. In all nine failures that we traced, this took 2 to 5 ms.
 The frozen member must still be shunned at once. No other may be down, or be shunned for 10 ms, where a member that is taken for outrun is shunned for 250. The seed, the fault and the other demands and their times are unchanged.
+Somebody who did not change it has read it, and accepted it. It demands the same of the frozen member, and adds that no other is down. It does allow another member to be shunned for under 10 ms, which the old one did not. That is the designed doubt, and no promise.
