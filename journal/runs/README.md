@@ -37,3 +37,4 @@ Give a new run a file of its own, and a line here.
 - [The raw reports and plots](results)
 - [What the closed rules cost](cost-of-the-closed-rules.md), and [how many sound requests they refuse](needless-refusals.md)
 - [The recorded check of datagrams, extra replicas and star files](recorded-check-of-datagrams-and-extras.md)
+- [The recorded check with power cuts and disordered datagrams](recorded-check-of-power-cuts.md), with the audit, tables and deletes after purges
