@@ -49,6 +49,16 @@ A node's records go with its folder: when its disk is replaced, when it is retir
 Now each node says when its records begin, and the command says since when its list is complete, unless `--since` is later. It names the retired nodes too. The exit status stays 0, since nothing would ever bring it back.
 A first version printed that note even if a node could not be asked, which the test of a silent node caught. A time in which a node ran without the setting, between two with it, still goes unnoticed.
 
+## Requests just after a start
+
+The independent check found answers to `/admin/*`, `/tags` and `/prefixes` with no record, on a healthy disk: twice in 4,035, each in the first milliseconds after a restart. Once it was a `DELETE` of a tag.
+A request got a record only if the hash's key had been read. These routes must work when the disk fails, so they did not wait for the key, and took "not yet" for "never". A refusal of `/metrics` went the same way.
+
+Having them wait for the key would have left that branch, and the probes could not wait. But only a query's text needs the key. So now no handler runs without an open record, and the routes differ only in what follows if it cannot be written.
+The price is that administration waits 10 s for each answer on a disk that hangs from the start, as it already did on one that hangs later. The test holds back the read of the key, and fails on the earlier build.
+
+A node that waits to join or found a cluster has no audit yet. It answers only its probes and `POST /admin/init`, and neither that nor its 503s are recorded.
+
 ## Tried by hand
 
 - On a full tmpfs, 20,000 refusals took 42 kB. Then 5,913 answers left, with 5,913 records, until the 32 MiB were used. The node then gave 503, and served again once there was room.

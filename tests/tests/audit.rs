@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
-use hexad_tests::{Cluster, wait_until};
+use hexad_tests::{Cluster, preloadable, wait_until};
 use serde_json::{Value, json};
 
 const DATA: &str = "INSERT DATA { <urn:a> <urn:p> 1 GRAPH <urn:donors> { <urn:d> <urn:name> 'Zyxwv' } GRAPH <urn:open> { <urn:o> <urn:p> 2 } }";
@@ -154,7 +155,7 @@ fn refusals_and_changes_of_tokens_are_recorded_and_only_an_administrator_reads_t
 fn a_flood_of_refusals_is_counted() {
     let mut cluster = audited(1);
     let reader = run(&cluster, &["token", "create", "reader", "--role=read"]);
-    let began = std::time::Instant::now();
+    let began = Instant::now();
     with(&mut cluster, None, |cluster| {
         (0..1500).for_each(|_| assert_eq!(cluster.query(1, "ASK {}").status, 401))
     });
@@ -244,6 +245,85 @@ fn a_node_that_cannot_record_gives_out_no_data_until_it_can() {
     std::fs::remove_file(&folder).unwrap();
     assert!(cluster.request(1, "GET", "/store?graph=urn:donors").send().ok().text().contains("Zyxwv"));
     assert!(on_disk(&cluster, 1).contains("urn:donors"));
+}
+
+/// The audit's key is not read while the file that `SLOW_MARKER` names exists.
+const SLOW_KEY: &str = r#"
+#define _GNU_SOURCE
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pread64(int file, void *bytes, size_t count, off64_t offset) {
+    char link[32], path[4096] = "";
+    sprintf(link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, 4000) > 0 && strstr(path, "/audit/key"))
+        while (access(getenv("SLOW_MARKER"), F_OK) == 0) usleep(10000);
+    return syscall(SYS_pread64, file, bytes, count, offset);
+}"#;
+
+/// Runs `test` on a node with the tag `old`, which has just started. It opens its audit once the given file is removed.
+fn before_the_audit_is_open(test: impl FnOnce(&Cluster, PathBuf)) {
+    let folder = tempfile::tempdir().unwrap();
+    let (library, marker) = (preloadable(folder.path(), SLOW_KEY), folder.path().join("slow"));
+    let (builder, admin) = Cluster::builder().nodes(1).set("http.audit_keep", "'90d'").asking_for_tokens();
+    let mut cluster = builder.env("LD_PRELOAD", library).env("SLOW_MARKER", &marker).start();
+    cluster.token = Some(admin);
+    run(&cluster, &["tag", "create", "old"]);
+    cluster.kill(1);
+    std::fs::write(&marker, "").unwrap();
+    cluster.restart(1);
+    test(&cluster, marker);
+}
+
+#[test]
+fn requests_that_come_before_the_audit_is_open_are_recorded_and_probes_do_not_wait() {
+    before_the_audit_is_open(|cluster, marker| {
+        let stranger = hexad_tests::Request::new("GET", format!("{}/metrics", cluster.url(1)));
+        let cases = [
+            ("DELETE", "/tags/old", 204),
+            ("GET", "/prefixes", 200),
+            ("GET", "/admin/shards", 200),
+            ("GET", "/log", 200),
+        ]
+        .map(|(method, path, status)| (cluster.request(1, method, path), path, status));
+        std::thread::scope(|scope| {
+            for (request, path, status) in cases.into_iter().chain([(stranger, "/metrics", 401)]) {
+                scope.spawn(move || {
+                    assert_eq!(request.send().status, status, "{path}");
+                    let record = format!(r#""route":"{path}","status":{status}"#);
+                    assert!(on_disk(cluster, 1).contains(&record), "{path} was answered without a record");
+                });
+            }
+            let began = Instant::now();
+            cluster.request(1, "GET", "/health").send().ok();
+            // A node that has just started may rightly say that it is not ready.
+            assert_eq!(cluster.request(1, "GET", "/ready").send().json()["id"], 1);
+            assert!(began.elapsed() < Duration::from_secs(5));
+            // It gives the others time to arrive.
+            std::thread::sleep(Duration::from_secs(1));
+            std::fs::remove_file(marker).unwrap();
+        });
+    });
+}
+
+#[test]
+fn a_node_whose_audit_never_opens_is_still_administered() {
+    before_the_audit_is_open(|cluster, marker| {
+        std::thread::scope(|scope| {
+            scope.spawn(|| assert_eq!(cluster.query(1, "ASK {}").status, 503));
+            assert_eq!(cluster.request(1, "DELETE", "/tags/old").send().status, 204);
+        });
+        cluster.kill(1);
+        std::fs::remove_file(marker).unwrap();
+        std::fs::remove_dir_all(folder(cluster, 1)).unwrap();
+        std::fs::write(folder(cluster, 1), "").unwrap();
+        cluster.restart(1);
+        assert_eq!(cluster.query(1, "ASK {}").status, 503);
+        run(cluster, &["tag", "create", "new"]);
+        cluster.request(1, "GET", "/admin/cluster").send().ok();
+    });
 }
 
 #[test]

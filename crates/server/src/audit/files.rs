@@ -107,12 +107,14 @@ impl Files {
         waiting.batch.synced.clone()
     }
 
-    /// If the request `must_be_recorded`, this fails while the disk does. So a write is refused before it changes anything.
-    pub async fn key(&self, must_be_recorded: bool) -> Result<hmac::Key> {
-        if must_be_recorded && (self.is_failing() || !self.key.initialized()) {
-            wait(self.flush()).await?;
-        }
-        self.key.get().cloned().ok_or_else(|| Error::Disk("the audit has not been opened".into()))
+    /// Waits for the files to be opened, and fails while the disk does.
+    pub async fn check(&self) -> Result<()> {
+        if self.is_failing() || !self.key.initialized() { wait(self.flush()).await } else { Ok(()) }
+    }
+
+    /// It is there once [`Self::check`] has passed. A record can be added without it.
+    pub fn key(&self) -> Option<&hmac::Key> {
+        self.key.get()
     }
 
     pub fn is_failing(&self) -> bool {

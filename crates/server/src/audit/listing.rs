@@ -121,7 +121,8 @@ impl ReadAudit {
             let _ = wait(audit.files.flush()).await;
         }
         if let Some(text) = &mut self.query {
-            *text = hash(&audit.files.key(false).await?, text.as_bytes());
+            let key = audit.files.key().ok_or_else(|| Error::Disk("the audit has not been opened".into()))?;
+            *text = hash(key, text.as_bytes());
         }
         let now = files::micros(audit.clock.now());
         let kept = now.saturating_sub(audit.keep.as_micros() as u64)..now;

@@ -109,7 +109,7 @@ impl Route {
 pub struct Note(Arc<Noted>);
 
 struct Noted {
-    key: hmac::Key,
+    files: Arc<Files>,
     facts: Mutex<Facts>,
 }
 
@@ -137,7 +137,7 @@ impl Note {
     }
 
     pub fn text(&self, text: &[u8]) {
-        self.0.facts.lock().query = Some(hash(&self.0.key, text));
+        self.0.facts.lock().query = self.0.files.key().map(|key| hash(key, text));
     }
 
     /// For a failure that its protocol sends with a 200.
@@ -223,12 +223,13 @@ impl Audit {
             ..AuditRecord::default()
         };
         let is_safe = method.is_safe();
-        let key = match (self.files.key(route == Route::Other || route == Route::TokenChange).await, route) {
-            (Ok(key), _) => key,
-            (Err(_), Route::Quiet | Route::Operation) => return handle(request).await,
-            (Err(error), _) => return unrecorded(&error, true),
-        };
-        let note = Note(Arc::new(Noted { key, facts: Mutex::default() }));
+        // So a write is refused before it changes anything.
+        if matches!(route, Route::Other | Route::TokenChange)
+            && let Err(error) = self.files.check().await
+        {
+            return unrecorded(&error, true);
+        }
+        let note = Note(Arc::new(Noted { files: self.files.clone(), facts: Mutex::default() }));
         request.extensions_mut().insert(note.clone());
         let mut open = Open { audit: self, route, note, record: Some(record), number: self.files.expect() };
         if route == Route::TokenChange {
