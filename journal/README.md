@@ -81,7 +81,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Overload from hundreds of clients](many-clients.md) (N7)
 - [Congestion after an outage or a repair](congestion.md)
 - [Refusals that nobody deserved: hogs, faults and idle cores](hogs-and-faults.md), and [a lone client that was taken for a flood](early-refusals.md)
-- [No node is cold](cold-nodes.md): statistics off the query's path, and carriers in place of connections; [refusals while the cluster changes](refusals-at-peak.md)
+- [No node is cold](cold-nodes.md): statistics off the query's path, and carriers in place of connections; [refusals while the cluster changes](refusals-at-peak.md), and [when a zone is lost](a-lost-zone.md)
 - [Floods are held, and one client cannot fill the memory](holding-floods.md)
 - [What one client can do to a node](one-client.md): huge queries, slow connections, and a query that starves itself
 

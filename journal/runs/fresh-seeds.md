@@ -15,6 +15,12 @@ Both failures came with the shift 104000, in `voters.rs`, and had one cause. The
 If the follower's answer to a heartbeat arrives in between, the leader knows of the disk and refuses, which is right. So [the tests were wrong](../replaced-tests.md), and they now hold that answer up.
 They had failed in 2 of 13 runs. The new ones pass with that shift and with none, and have not been swept.
 
+## A leader among slow disks
+
+`a_leader_stays_when_every_disk_is_as_slow_as_its_own` fails with the shift 10, and with none of 11 to 150. A slow simulated disk delays each call by up to 3 s, but only three times in ten.
+With that seed one follower reported no slow sync in the leader's first ten seconds. The other had, and the leader's own sync had taken 1.1 s, so it handed over to the first.
+On that evidence two disks are slow and one is not, and handing over is right. It cost one term. Neither the rule nor the test was changed, so the test fails with about one seed in 140.
+
 ## The whole-cluster simulation
 
 `tests/tests/simulation/sweep.sh` ran the seeds from 0 on in all 29 scenarios, on 7c73128f's code with the new random streams. Two of 22,000 runs failed, both of the simulated operator: [one bug, and one wrong test](../replaced-tests.md).
