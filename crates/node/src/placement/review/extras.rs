@@ -27,6 +27,8 @@ const CALM_TIMES: f64 = 1.1;
 const LEFT_SHARE_MAX: f64 = 0.93;
 /// An extra that would get less of its shard's work is of no use.
 const USEFUL_SHARE_MIN: f64 = 0.01;
+/// While hosts are scarce, so is one that takes less than this share of the mean work. A new one must take more.
+const SCARCE_SHARE_MIN: f64 = 0.09;
 /// An extra is built where this share of the node's room stays free, and goes when half of that is left.
 const FREE_SHARE_MIN: f64 = 0.25;
 /// One in so many of a copy's nodes, and at least two, keep room for its largest shard.
@@ -92,11 +94,11 @@ impl Work {
         self.nodes.values().all(|&work| work <= floor.max(BUSY_TIMES * self.mean))
     }
 
-    /// Drops extras that are not needed and `may_go`, one for each shard at most.
-    fn take_back(&mut self, extras: &mut Vec<Extra>, floor: f64, may_go: impl Fn(Extra) -> bool) {
+    /// Drops the extras that `may_go`, one for each shard at most.
+    fn take_back(&mut self, extras: &mut Vec<Extra>, may_go: impl Fn(&Self, Extra, &[Extra]) -> bool) {
         let mut changed = BTreeSet::new();
         for extra in extras.clone() {
-            if may_go(extra) && self.can_spare(extra, extras, floor) && changed.insert(extra.shard) {
+            if may_go(self, extra, extras) && changed.insert(extra.shard) {
                 let mut holders = self.other_work(extra.shard, extras);
                 holders.retain(|&(node, _)| node != extra.node);
                 self.share_out(extra.shard, &holders, extras);
@@ -105,14 +107,17 @@ impl Work {
     }
 
     /// Whether the shard's other nodes could do without `extra`. Below `floor`, no node counts as busy.
-    fn can_spare(&self, extra: Extra, extras: &[Extra], floor: f64) -> bool {
+    /// Where a busy node `lacks_hosts`, it is enough that they would not be busy themselves.
+    fn can_spare(&self, extra: Extra, extras: &[Extra], floor: f64, lacks_hosts: bool) -> bool {
         let Some(&(_, demand)) = self.shards.get(&extra.shard) else { return false };
         let mut holders = self.other_work(extra.shard, extras);
         let with = self.level(extra.shard, &holders);
         holders.retain(|&(node, _)| node != extra.node);
         let without = self.level(extra.shard, &holders);
-        without <= CALM_TIMES * self.mean.max(floor / BUSY_TIMES)
-            || (without - with) * holders.len() as f64 <= USEFUL_SHARE_MIN * demand
+        let (taken, mean) = ((without - with) * holders.len() as f64, self.mean.max(floor / BUSY_TIMES));
+        without <= CALM_TIMES * mean
+            || taken <= USEFUL_SHARE_MIN * demand
+            || lacks_hosts && (without <= BUSY_TIMES * mean || taken.min(demand) <= SCARCE_SHARE_MIN * mean)
     }
 }
 
@@ -147,10 +152,16 @@ impl Review<'_> {
             self.relieve_busy(draft, copy, &mut recent, &mut extras, &mut room, floor);
             // What past traffic needed gives way to a node that is still busy. Its hosts are free at the next review.
             if !recent.is_even(floor) {
-                recent.take_back(&mut extras, floor, |_| true);
+                let is_free = |&host: &NodeId| {
+                    recent.nodes[&host] < recent.mean && extras.iter().all(|it| it.node != host)
+                };
+                let lacks_hosts = !self.hosts(draft, copy).iter().any(is_free);
+                recent.take_back(&mut extras, |work, it, all| work.can_spare(it, all, floor, lacks_hosts));
             } else if let Some(lasting) = self.work(draft, copy, &extras, lasting) {
                 let before = extras.clone();
-                recent.take_back(&mut extras, floor, |extra| lasting.can_spare(extra, &before, floor));
+                recent.take_back(&mut extras, |work, it, all| {
+                    lasting.can_spare(it, &before, floor, false) && work.can_spare(it, all, floor, false)
+                });
             }
         }
         draft.extras.extend(extras);

@@ -83,6 +83,17 @@ fn every_zone_gets_extras_although_one_takes_the_overflow_of_the_others() {
 }
 
 #[test]
+fn extras_of_idle_shards_give_their_hosts_up_although_those_shards_nodes_have_other_work() {
+    let mut model = Model::new(&[16], None);
+    let phases = [
+        [0, 0, 7, 0, 2, 0, 2, 6, 7, 8, 8, 11, 0, 0, 0, 0],
+        [0, 0, 0, 0, 0, 0, 0, 0, 5, 0, 0, 0, 4, 7, 0, 10],
+    ];
+    phases.iter().for_each(|phase| model.ask(phase.map(|it: u32| 5 + it.pow(3))));
+    assert!(model.busiest_over_mean() <= 1.45, "{}", model.busiest_over_mean());
+}
+
+#[test]
 fn one_popular_key_is_served_by_most_nodes() {
     let mut model = Model::new(&[12, 12, 12], None);
     model.ask([0, 0, 1200]);
