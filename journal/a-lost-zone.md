@@ -47,6 +47,20 @@ None of these was timed.
 - A query that leaves its copy draws by the other copy's shares. It used to go to that copy's serving replica, which is the busiest.
 - An extra's copy waits out a congestion, for 10 s at most, as merges do. It has no test.
 
+### After a change of mix, old extras kept the hosts
+
+The property test of extras failed now and then. A node stayed busy because no host was free, while others held extras of shards that nobody asked any more. Such an extra went only if its shard's own node would be calm,
+and that node often held an extra itself. These are pairs of random skews on 16 nodes, in the test's model:
+
+| while a node is busy, an extra goes if its shard's nodes would have | a node rests at 1.7 times the mean or more | the worst |
+| --- | --- | --- |
+| 1.1 times the mean, as before | 60 of 3,000 | 2.38 |
+| 1.3 times | 7 of 3,000 | 1.96 |
+| **1.45 times, or it takes under 0.09 of the mean; but only if no idle host is left** | **1 of 20,000** | 1.72 |
+
+Without that last condition, a node that cannot be relieved for want of disk would leave the others no margin between getting an extra and losing it.
+The planning is greedy, so the test can still fail, in about one run of 500. Its limit was not changed.
+
 ## What failed
 
 **Old news of queues was not the cause.** Slow peers share their pings, so the news of a queue can be seconds old, and I expected a shard's two replicas to fill in turn. I let a reported delay drain with its age.
