@@ -298,7 +298,8 @@ step_beside_old_builds() {
 step_w3c() {
   needs test-build quick-build
   own_cores 4
-  HEXAD_RDF_TESTS=$(realpath "${HEXAD_RDF_TESTS:-../shared/w3c}") suite w3c -- --ignored --nocapture
+  HEXAD_RDF_TESTS=$(realpath "${HEXAD_RDF_TESTS:-../shared/w3c}") \
+    HEXAD_JSON_LD_TESTS=$(realpath "${HEXAD_JSON_LD_TESTS:-../shared/w3c/json-ld}") suite w3c -- --ignored --nocapture
 }
 
 # SHACL, against the W3C's core tests and against pySHACL.

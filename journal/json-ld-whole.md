@@ -53,6 +53,8 @@ The generator was not narrowed for them. `compare.py` names the six seeds, and e
 ## The 13 tests that pass only leniently
 
 One, e068, has a blank node as a property, which is generalised RDF. The other twelve demand that a statement with an invalid IRI or language tag is dropped without a word. They could pass by default if hexad only warned, but then a `PUT` that was refused would lose triples.
-So they stay refused, and the runner demands each one's reason. `hexad load --lenient` loads eight of the 13. It refuses wf01, wf02, wf03, wf05 and wf07, whose only statement is the invalid one, as it does any file that is mostly invalid.
+So they stay refused, and the runner demands each one's reason. `hexad load --lenient` at first refused wf01, wf02, wf03, wf05 and wf07, whose only statement is the invalid one, as it did any file that is mostly invalid.
+That rule is against error pages and wrong syntaxes, which a reader of lines cannot tell from invalid statements. A document that fits its grammar to the end has shown its syntax, so it may now lose ten statements, whatever remains. One such record no longer fails a whole folder.
+The rule stays for lines, for tables, and with `--replace`, where a graph would be lost. `w3c::lenient` runs the twelve through the command.
 
 `@direction` used to be refused as RDF 1.2. The W3C's tests demand that it is dropped, so it now is, with a warning.

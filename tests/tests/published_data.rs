@@ -171,6 +171,27 @@ fn a_failed_download_does_not_replace_a_graph() {
 }
 
 #[test]
+fn a_short_document_may_lose_all_its_statements_unless_it_replaces_a_graph() {
+    let cluster = Cluster::start(1);
+    let good = write(cluster.dir(), "good.nt", triples(0..1));
+    let add = |file: &str| cluster.hexad(&["load", "--graph=urn:g", "--lenient", &good, file]);
+    let invalid = |count| "<urn:s> <urn:p> <urn:a b> .\n".repeat(count);
+    for (name, text) in [("a.nt", invalid(1)), ("a.ttl", invalid(11))] {
+        let output = add(&write(cluster.dir(), name, text));
+        assert!(String::from_utf8(output.stderr).unwrap().contains("no statement of it is valid"), "{name}");
+    }
+    for (name, text) in [("a.ttl", invalid(10)), ("a.jsonld", r#"{"@id": "urn:a b", "urn:p": 1}"#.into())] {
+        let file = write(cluster.dir(), name, text);
+        let output = add(&file);
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success() && said.contains(&format!("{name}:1:")), "{said}");
+        let flags = ["--lenient", "--allow-empty", "--allow-shrink", &file];
+        assert!(load(&cluster, &flags, 1).contains("no statement of it is valid"));
+        assert_eq!(subjects(&cluster), ["<urn:0>"]);
+    }
+}
+
+#[test]
 fn a_few_triples_and_a_line_of_text_do_not_replace_a_graph() {
     let cluster = Cluster::start(1);
     for message in ["upstream connect error\n", "{\"error\": \"not found\"}\n", "<Error>SlowDown</Error>\n"] {

@@ -1,13 +1,15 @@
 //! The [W3C's SPARQL 1.0 and 1.1 tests](https://github.com/w3c/rdf-tests), over HTTP, on a cluster of four shards.
 //!
 //! ```text
-//! HEXAD_RDF_TESTS=path/to/rdf-tests cargo test -p hexad-tests --test w3c -- --ignored --nocapture
+//! HEXAD_RDF_TESTS=path/to/rdf-tests HEXAD_JSON_LD_TESTS=path/to/json-ld-api/tests \
+//!   cargo test -p hexad-tests --test w3c -- --ignored --nocapture
 //! ```
 //!
 //! Every test in the manifests runs, approved or not. `HEXAD_W3C_ONLY=text` keeps those with `text` in their
 //! name. A test that is listed as skipped still runs, and is reported if it passes, so the list cannot go stale.
 
 mod evaluation;
+mod lenient;
 mod manifest;
 mod protocol;
 

@@ -38,7 +38,7 @@ use crate::settings::{Origin, Settings};
 const BLOCK_BYTES: usize = 512 << 10;
 /// How much of one source `--lenient` may leave out. Beyond that, it is more likely to be an error page than data.
 const LEFT_OUT_PERCENT_MAX: u64 = 10;
-/// A short source may lose this many statements all the same, if that is at most half of them.
+/// A short source may lose this many statements all the same, if that is at most half of them, or its syntax has been shown.
 const LEFT_OUT_FEW: u64 = 10;
 
 /// A document's position among the inputs, and the lines before a block of it.
@@ -94,13 +94,16 @@ struct Counts {
 
 impl Counts {
     /// Refuses a source that looks like what a failed producer or download leaves.
-    fn check(&self, settings: &Settings) -> Result<()> {
+    ///
+    /// If it `is_read_whole`, all of it has fitted its grammar, and only terms were invalid. Lines and rows show no such thing.
+    fn check(&self, settings: &Settings, is_read_whole: bool) -> Result<()> {
         let (given, left_out) = (self.given.load(Relaxed), self.left_out.load(Relaxed));
         let all = given + left_out;
         // A download that fails early leaves a few statements and a message, which must not replace a graph.
         let may_lose_few = !(settings.replaces_graph && self.has_other_text.load(Relaxed));
-        let is_tolerable = left_out <= all * LEFT_OUT_PERCENT_MAX / 100
-            || may_lose_few && left_out <= given.min(LEFT_OUT_FEW);
+        let few =
+            if is_read_whole && !settings.replaces_graph { LEFT_OUT_FEW } else { given.min(LEFT_OUT_FEW) };
+        let is_tolerable = left_out <= all * LEFT_OUT_PERCENT_MAX / 100 || may_lose_few && left_out <= few;
         let problem = match (given, is_tolerable) {
             (0, true) if settings.refuses_empty_sources => {
                 return Err(Error::Invalid(
@@ -183,11 +186,12 @@ pub(crate) fn parse(
             if let Some((error, count)) = input.too_long.into_inner() {
                 return Err(Error::Invalid(format!("{error} (statements with such a term: {count})")));
             }
-            for (source, counts) in sources.iter().zip(&input.counts) {
+            for ((source, counts), document) in sources.iter().zip(&input.counts).zip(&input.documents) {
                 if let Some(warning) = counts.barren_rows.lock().warning() {
                     progress.suspend(|| eprintln!("warning: {}: {warning}.", source.name));
                 }
-                counts.check(settings).map_err(|error| naming(source, error))?;
+                let is_read_whole = document.as_ref().is_some_and(|it| !it.is_line_based());
+                counts.check(settings, is_read_whole).map_err(|error| naming(source, error))?;
             }
             let parsed = parsed.into_inner();
             warn(&parsed, input.counts.iter().map(|counts| counts.left_out.load(Relaxed)).sum());
