@@ -43,16 +43,17 @@ build_release() { # COMMIT NAME
 suite() { cargo test --quiet --workspace --test "$@"; }
 
 # Part of the README's test command, with the limit on open files that many machines have.
-ordinary_tests() { # FILTER
+ordinary_tests() { # FILTER [ARGUMENT...]
   ulimit -Sn 1024
-  env --unset HEXAD_BINARY tests/run --filterset "$1"
+  env --unset HEXAD_BINARY tests/run --filterset "$@"
 }
 
-# By default one test at a time, since each has several threads.
+# A test takes five minutes without a finished seed for a hang. The spare cores are shared by thread, so the steps have few
+# threads, and each about as many as its work calls for (journal/quick-ci.md).
 simulate() { # SEEDS FILTER...
   needs test-build
   spare_cores
-  HEXAD_SEEDS=$1 suite simulation -- --test-threads "${TESTS_AT_ONCE:-1}" "${@:2}"
+  HEXAD_SEEDS=$1 HEXAD_THREADS=${HEXAD_THREADS:-4} suite simulation -- --test-threads "${TESTS_AT_ONCE:-1}" "${@:2}"
 }
 
 # The independent check, on real processes. The folder of a run that fails is kept.
@@ -169,12 +170,12 @@ step_tests() {
 step_simulated_layers() {
   needs test-build
   spare_cores
-  ordinary_tests 'group(simulated) and not binary(simulation)'
+  ordinary_tests 'group(simulated) and not binary(simulation)' --test-threads 16
 }
 
 # Every test that the five steps below leave. Two run at once, so that no core waits for the last seeds of one.
 step_simulated_faults() {
-  TESTS_AT_ONCE=2 HEXAD_THREADS=$(((3 * $(nproc) + 3) / 4)) simulate 0..300 --skip an_operator --skip a_graph_is_replaced \
+  TESTS_AT_ONCE=2 HEXAD_THREADS=$((($(nproc) + 1) / 2)) simulate 0..300 --skip an_operator --skip a_graph_is_replaced \
     --skip copies --skip retiring_down --skip commit_as_loads --skip a_backup_by_files --skip default_history
 }
 step_simulated_bulk() { simulate 0..60 commit_as_loads a_backup_by_files default_history; }

@@ -87,3 +87,35 @@ The four builds of other versions took 1,600 to 2,000 CPU seconds each on a crow
 
 **What failed.** The scripts of known bugs went from three at a time on two cores to six on four. `J49-large-update-beside-a-writer.py` then failed twice in two runs. It keeps its cores full, and gives each `COPY` 8 s.
 An update whose first attempt takes a third of its timeout is not tried again, which is the likely cause; it was not traced. The script is unchanged, and now runs alone.
+
+## Bound by CPU
+
+**The problem.** A cold run took 1,828 s. `tests` held 16 cores for 13 minutes, and `simulated-faults` took 19.
+
+| change | why |
+| --- | --- |
+| The simulated tests of the log, the store and the node are a step of their own, on spare cores. | They kept `tests` on its 16 cores after the timed tests had ended. It now holds them for 513 s. |
+| `tests` leaves out the binary `simulation`. | Its 24 seeds were run again by the other steps, which cost about 1,300 CPU seconds. `simulated-retiring` now has 24 seeds in place of 20. |
+| The release's last thread begins when its libraries are built, and the other builds give way to those. | It waited for all builds. It now begins 140 s before they end. |
+| `simulated-faults` runs two tests at once. | Its threads waited for the last seeds of each test. |
+
+One run with all four took **1,487 s**. It built the old versions too, but the packages were installed, and other builds ran beside parts of it. No change was timed by itself. **The target of 900 s is missed.**
+
+The machine was over 95% busy in nearly every sample from the end of the tests' build on. So another order can gain little, and 900 s needs two fifths less work.
+
+| work | CPU seconds |
+| --- | --- |
+| the builds: tests 4,500, `quick` 2,900, `release` 2,600, four other versions 5,700, clippy 600 | 16,300 |
+| the simulations | 14,100 |
+| all else, by subtraction; most of it is real nodes | up to 17,000 |
+
+**What did not help.**
+
+- The simulation at `opt-level = 3`, with every check on, took 17 to 22% less CPU in six scenarios of three seeds each. That saves about 2,400 CPU seconds, and the build takes 1,770, during which no timed step may begin. It was dropped.
+- Its profile is still flat: `memmove` has 5%, and no other function over 1.3% of five scenarios together. Huge pages for the allocator gained under 3%.
+- We guessed that a few large seeds held each test up. The dearest of about 150 took 8 s, where the mean is under 2.
+
+**More threads were a risk.** That run had 120 threads on spare cores, and some tests got a twelfth of a core or less. The simulation takes five minutes without a finished seed for a hang, which a seed of 10 s could then come near.
+Since no core is idle anyway, there are now 68, where there used to be 88.
+
+**Not tried.** The four other versions each build the same dependencies. The slowest timed tests could begin first, but would then run beside each other.
