@@ -49,6 +49,10 @@ That is the case of `"@list": null` again, and a `@set` in a `@list` is that of 
 
 CI now compares 15,000 documents. Eleven differed: five had a `@set` in a `@list`, and in six the processors depart from the specification. One of those showed a new departure: they take a value with three keys for a node, and so end a context that does not propagate.
 The generator was not narrowed for them. `compare.py` names the six seeds, and each one's core is a fixed case.
+At first any third reading of them passed. Now a hash of each one's quads is pinned.
+
+A second reader, who had not written the reader or the exemptions, has confirmed all six. Each seed was loaded, dumped and compared with jsonld.js 9.0.0 and PyLD 3.3.0, without telling blank nodes apart.
+Each differs only as the specification's expansion algorithm demands: 7714 by step 13.4.6.2, 10756 by step 7, 12392 by step 8, 10706 by step 13.13, and 6041 and 10245 by step 13.12.
 
 ## The 13 tests that pass only leniently
 

@@ -5,6 +5,7 @@
 3. With one IRI made invalid throughout, a lenient reader must give all the other quads, and report those that it left out.
 """
 import collections
+import hashlib
 import json
 import multiprocessing
 import re
@@ -21,13 +22,14 @@ TERM = re.compile(r'<[^>]*>|_:\S+|"(?:[^"\\]|\\.)*"(?:@\S+|\^\^<[^>]*>)?')
 BATCH = 500
 # In these seeds the processors depart from the specification, and must go on differing. What each comes down to is a case of
 # `the_specification_decides_where_the_processors_depart_from_it`, in crates/formats/tests/syntaxes/json_ld.rs.
+# Each has the `fingerprint` of the quads that the specification gives.
 DEPARTURES = {
-    6041: "jsonld.js drops the link to a graph that has no statement, and PyLD fails",
-    7714: "both apply a property's context to an @included in its value",
-    10245: "jsonld.js drops the link to a graph that has no statement, and PyLD fails",
-    10706: "both apply a property's context at its key",
-    10756: "both take a value with three keys for a node, and end a context that does not propagate",
-    12392: "both apply a property's context twice",
+    6041: ("1c21ed542c02136f", "jsonld.js drops the link to a graph that has no statement, and PyLD fails"),
+    7714: ("3e81eda5809764cf", "both apply a property's context to an @included in its value"),
+    10245: ("42726a4af0d0342d", "jsonld.js drops the link to a graph that has no statement, and PyLD fails"),
+    10706: ("149b7be9262b1bf8", "both apply a property's context at its key"),
+    10756: ("09b095c9e85b6191", "both take a value with three keys for a node, and end a context that does not propagate"),
+    12392: ("783ee11e85e69e74", "both apply a property's context twice"),
 }
 
 warnings.simplefilter("ignore", SyntaxWarning)  # PyLD has one for each name that looks like a keyword.
@@ -44,7 +46,7 @@ def quads_of(line):
     return None if line.startswith("!") else {tuple(map(normal, terms)) for quad in line.split("\t") if (terms := TERM.findall(quad))}
 
 
-def shape(quads):
+def shape(quads, digest=hash):
     """The quads, with each blank node named by a hash of its surroundings."""
     if quads is None:
         return None
@@ -54,10 +56,18 @@ def shape(quads):
         for quad in quads:
             coloured = tuple(colours.get(term, term) for term in quad)
             for position, term in enumerate(quad):
-                seen[term].append(hash((position, coloured)))
-        previous, colours = colours, {node: hash(tuple(sorted(seen[node]))) for node in colours}
+                seen[term].append(digest((position, coloured)))
+        previous, colours = colours, {node: digest(tuple(sorted(seen[node]))) for node in colours}
         if len(set(colours.values())) == len(set(previous.values())):
             return collections.Counter(tuple(colours.get(term, term) for term in quad) for quad in quads)
+
+
+def fingerprint(quads):
+    """A hash of their shape that is the same in every process."""
+    def digest(value):
+        return hashlib.sha256(ascii(value).encode()).hexdigest()[:16]
+
+    return digest(sorted(map(ascii, shape(quads, digest).elements())))
 
 
 def line_of(document, remote):
@@ -108,9 +118,12 @@ def check_batch(job):
         if others[0] and others[0] == others[1]:
             expansions.append((line_of(expanded, {}), others[0]))
         if seed in DEPARTURES:
-            counts["accepted, but " + DEPARTURES[seed]] += 1
+            pinned, reason = DEPARTURES[seed]
+            counts["accepted, but " + reason] += 1
             if own is None or own in others:
                 faults.append(f"seed {seed} is refused, or is no departure any more")
+            elif fingerprint(quads_of(ours)) != pinned:
+                faults.append(f"seed {seed} is misread: {line}\n  hexad: {ours}")
         elif own is None:
             counts["refused, and read by one or both" if any(others) else "refused, and gave no quad with either"] += 1
         elif others == [None, None]:
