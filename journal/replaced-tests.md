@@ -696,3 +696,9 @@ It plants the file. Two tries to make a cold start leave one, by cutting the lea
 A head names the member that was the last to answer, and the entry node shuns that one until it has answered a ping. In all nine failures that we traced, this took 2 to 5 ms.
 The frozen member must still be shunned at once. No other may be down, or be shunned for 10 ms, where a member that is taken for outrun is shunned for 250. The seed, the fault and the other demands and their times are unchanged.
 Somebody who did not change it has read it, and accepted it. It demands the same of the frozen member, and adds that no other is down. It does allow another member to be shunned for under 10 ms, which the old one did not. That is the designed doubt, and no promise.
+
+## A large update that outlasts its turn
+
+`J49-long-update-gets-no-turn.py` is expected to fail. When a turn grew from 30 to 50 s, its `SERVICE` went from 40 to 44 s, and it is still expected to fail.
+With the 10 s that it waits for its rival, an attempt lasted just over 50 s, so a race could have decided. It now lasts 54.
+Somebody who did not change it has read it, and found that honest. The new script that passes, `fixed/J49-update-of-over-30-seconds.py`, has a `SERVICE` of 25 s. **So the original case, of 40 s, is not fixed.**
