@@ -9,7 +9,7 @@
 //! process hears of it. So it is never repaired; it goes as soon as the other conditions hold.
 //!
 //! An extra is read only by queries that can start again, and its room is soon needed for the next. So it waits for
-//! them only for one `demand_window`.
+//! them only for one `demand_window`, unless it was an ordinary replica so lately that others may still read it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -32,9 +32,11 @@ pub(super) async fn follow_placement(shared: Arc<Shared>) {
     confirmed_layout(&shared.log).await;
     let mut layouts = shared.log.watch_layout();
     let mut layout = layouts.borrow().clone();
+    // Until when each replica that was retired may be read, even if it has been wanted again since.
+    let mut graces = BTreeMap::new();
     loop {
         let before = std::mem::replace(&mut layout, layouts.borrow_and_update().clone());
-        assign(&shared, &before.placement, &layout);
+        assign(&shared, &before.placement, &layout, &mut graces);
         let retired = retired(&shared);
         tokio::select! {
             biased;
@@ -65,10 +67,21 @@ fn roles(placement: &Placement, node: NodeId) -> BTreeMap<ShardId, Role> {
     roles
 }
 
-fn assign(shared: &Arc<Shared>, before: &Placement, layout: &Layout) {
+fn assign(
+    shared: &Arc<Shared>,
+    before: &Placement,
+    layout: &Layout,
+    graces: &mut BTreeMap<ShardId, Instant>,
+) {
     let mut wanted = roles(&layout.placement, shared.env.node);
-    let retire = |read_for| Role::Retired { at: layout.version, read_until: Instant::now() + read_for };
+    let now = Instant::now();
+    graces.retain(|shard, until| *until > now && shared.held.read().contains_key(shard));
     for (shard, held) in shared.held.read().iter() {
+        let mut retire = |read_for| {
+            let until = graces.entry(*shard).or_insert(now);
+            *until = (now + read_for).max(*until);
+            Role::Retired { at: layout.version, read_until: *until }
+        };
         let role = match (wanted.remove(shard), held.replica.role()) {
             (Some(role), _) | (None, role @ Role::Retired { .. }) => role,
             (None, Role::Unconfirmed) => retire(Duration::ZERO),

@@ -3,10 +3,14 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use hexad_model::Extra;
+use hexad_log::{Outcome, Record};
+use hexad_model::{Extra, Placement, Replica, Shard, ShardId};
+use hexad_node::ReplicaState;
 use hexad_node::testing::{TestCluster, TestConfig, count_rows};
 use hexad_runtime::sim::{self, World};
 use tokio::time::{Instant, sleep};
+
+use crate::purge::deadline;
 
 const NODES: u32 = 15;
 
@@ -101,4 +105,48 @@ fn answers_stay_exact_while_extras_fail_and_one_replaces_a_dead_replica() {
             .await;
         });
     }
+}
+
+#[test]
+fn a_retired_replica_keeps_its_long_grace_although_it_has_been_an_extra_since() {
+    sim::run(1, async |world| {
+        let mut config = TestConfig { shards: Some(1), ..TestConfig::with_three_voters(6) };
+        config.settings.demand_window = Duration::from_secs(1);
+        let cluster = TestCluster::start_with(&world, config).await;
+        let founding = cluster.layout().placement.clone();
+        let old = founding.shards()[0].serving().max().unwrap();
+        let new =
+            founding.members().iter().map(|it| it.id).find(|&it| it != old && it % 3 == old % 3).unwrap();
+        let place = async |is_extra: bool| {
+            let moved = founding.shards()[0].serving().map(|node| if node == old { new } else { node });
+            let mut replicas = Vec::from_iter(moved.map(|node| Replica { node, serving: true }));
+            replicas.extend(is_extra.then_some(Replica { node: old, serving: false }));
+            let (layout, shard) = (cluster.layout(), ShardId::ALL);
+            let mut placement =
+                Placement::new(layout.placement.members().to_vec(), vec![Shard { id: shard, replicas }]);
+            placement.copies = layout.placement.copies.clone();
+            placement.extras.extend(is_extra.then_some(Extra {
+                shard,
+                node: old,
+                per_mille: 0,
+                is_ready: false,
+            }));
+            let record = Record::SetPlacement { layout_version: layout.version, placement: placement.into() };
+            let outcome = cluster.node(1).log().append(record, deadline()).await;
+            assert!(matches!(outcome, Ok(Outcome::Committed { .. })), "{outcome:?}");
+        };
+        let state = || cluster.node(old).status().replicas.first().map(|it| it.state);
+        let is_retired = || state() == Some(ReplicaState::Retired);
+
+        place(false).await;
+        cluster.wait_until("it is retired", is_retired).await;
+        sleep(Duration::from_secs(5)).await;
+        place(true).await;
+        cluster.wait_until("it is an extra", || !is_retired()).await;
+        // Nobody asks, so it is taken back.
+        cluster.wait_until("it is retired again", is_retired).await;
+        sleep(Duration::from_secs(20)).await;
+        assert!(is_retired());
+        cluster.wait_until("it is deleted", || state().is_none()).await;
+    });
 }
