@@ -27,8 +27,16 @@ Since the owner is known, loads and other large updates can wait too, and an upd
 A node runs one large write at a time. A rival that took that place between two attempts would wait for the turn, and the turn's owner for the place. So the owner keeps it.
 
 **What is left.** An attempt of over 50 s gets no turn. Either it starves or the writers of what it reads pass their default timeout of 60 s, and they were there first.
-If a split or a purge begins to wait during a turn, the owner cannot open its load while a rival that waits holds one open. Both then wait until the turn ends. That was found by reading, and has no test.
 
 **Cost.** Writers can wait for 50 s, where it was 30. Loads and large updates wait if they write any graph that is read, whatever the predicate.
 
 **Tests.** `tests/known_bugs/fixed/J49-*`. Two of them were expected to fail, and those beside loads and of over 30 s are new. `J49-long-update-gets-no-turn.py` is still expected to fail. Its attempt lasted just over 50 s with the wait for its rival, and now lasts 54, so that no race decides.
+
+## Two faults of the second fix
+
+**A limited token held up everybody.** A reader who had not written the fix sent a large update that reads `GRAPH ?g` with a token for one prefix, and stretched its second attempt with a `SERVICE`. A write and a load to hidden graphs waited 15 and 16 s, and could have waited 50 s, again and again.
+Merely to send no reminders would have left loads waiting for 3 s, and the update itself with less of a turn than in format 16. To judge by its patterns would have left it the node's only place for a large write, and a later attempt may read more.
+So a large write now says whether it will keep its turn, by naming its own load, and one whose client is limited to graphs never does. It gets the guessed turn of the first fix, with that one's limit of 30 s and all its remainders. Test: `fixed/J49-limited-token-holds-up-others.py`.
+
+**A purge or a split closed a circle.** The owner waited for it to open its load, it waited for a rival's open load, and the rival waited for the turn. The owner now sends no reminder while it opens a load, so its turn lapses after 3 s.
+Test: `an_update_that_waits_for_a_purge_or_a_split_gives_up_its_turn`. Without the change, the owner waits 33 s beside the purge. Beside the split it waits under 15 s, and the rival waits for it.

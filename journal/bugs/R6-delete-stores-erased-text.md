@@ -80,3 +80,6 @@ So the `DROP` of an empty graph whose name has an id needs every shard. `hexad l
 
 **Tests.** history: `idle_deletes`. replicas: `a_delete_that_was_idle_at_first_takes_what_is_inserted_before_its_commit`, which inserts at each of the delete's waits. `tests/known_bugs/fixed/R6-*`.
 With the leader's check taken out, that test of replicas loses a delete. Both simulations of purges hold for the seeds 0 to 99. One purged cluster of three nodes was rolled from 7c73128f, with small and large deletes at each step; CI does not repeat that.
+
+**A fault of that fix,** found by a reader who had not written it. The files of each pass over a large write's lists were named by the commit that it had looked at. A delete from 1,100 graphs sorts again with no commit between, and so waited 1 to 5 s for anybody's next one, or got a 503.
+The passes are now counted. Test: `a_delete_from_more_graphs_than_a_note_lists_waits_for_no_other_commit`.

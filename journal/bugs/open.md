@@ -36,14 +36,14 @@ A script is in `tests/known_bugs/`, or in its `fixed/` once the issue has ended.
 | A release has barely 90% of its graph's triples, and others keep inserting and deleting there. | `J80-release-at-the-limit.py` |
 | A backup by files runs. | `backup-by-files-holds-up-a-split.py`, `backup-by-files-reads-shared-files.py` |
 | A backup in N-Quads is taken up again. | `backup-in-n-quads-begins-anew.py` |
-| A large update or revert takes over 30 s, or works for seconds before its first changes, as with an aggregate. Or loads and other large updates write what it reads. | `J49-long-update-gets-no-turn.py`, `J49-update-with-a-slow-start.py`, `J49-large-update-beside-large-updates.py` |
+| A large update or revert takes over 50 s. Or its token is limited to graphs, and it takes over 30 s, or works for seconds before its first changes, or loads and other large updates write what it reads. | `J49-long-update-gets-no-turn.py`, [J49-large-update-starves](J49-large-update-starves.md) |
 | An update that is too large for one record of the log comes during a split. | `J51-large-update-waits-for-a-split.py` |
 | Only one node of its zone has a new node's shards. | `copies-from-one-lender.py` |
 | The only voter of a newly added second zone dies while votes move. | `new-zone-loses-its-only-vote.py` |
 | A node restarts while another runs, but cannot dial out. | [I21-ready-means-reached](I21-ready-means-reached.md) |
 | The other zones' answers are suddenly a quarter of a second late. | [election-after-a-slow-spell](election-after-a-slow-spell.md) |
 | There are very many elections. | `J61-elections-grow-the-logs-state.py` |
-| A large update that has shrunk to a small one by its next attempt waits about 5 s for its own turn, as do other writers of what it reads. | [J49-large-update-starves](J49-large-update-starves.md) |
+| A limited token's large update that has shrunk to a small one by its next attempt waits about 5 s for its own turn, as do other writers of what it reads. | [J49-large-update-starves](J49-large-update-starves.md) |
 | The workbench can take two seconds for a page of 600 rows. | [W9-long-page-freezes](W9-long-page-freezes.md) |
 | With 1,000 nodes on 40 machines, and TLS, a sudden 200 queries a second once left the commit log without a leader. The causes that were found on one machine are fixed, but 40 machines were not tried again. Prefer one node on each machine. | [thousand-nodes-again](../runs/thousand-nodes-again.md), [Y3-cold-connections](Y3-cold-connections.md) |
 | With `--band-literals`, and in clusters whose bands an earlier version set, literals have a band. When 399 large loads ran at once on machines of 2 cores, most failed at least once at the band for literals. Loaders now queue there, but that is untested at that size. A failed load adds no triple, and can be repeated. | [forty-billion-again](../runs/forty-billion-again.md#the-load) |

@@ -110,6 +110,7 @@ pub enum Record {
     /// A write of any size, some of whose removals would find nothing.
     WithIdle(Idle, Box<Record>),
     /// A write that tries again after the large write of this load has had a conflict. It does not wait for that one's turn, and ends it.
+    /// A large write that names its own load says that it will keep the turn that a conflict gives it.
     InTurn(LoadId, Box<Record>),
     /// Commits nothing. It says that such a write is still to come.
     KeepTurn(LoadId),

@@ -1,6 +1,7 @@
 //! A turn for a large write. It takes seconds, so beside a steady writer of what it reads, each attempt would conflict.
 //!
 //! After a conflict, the leader has such writes and loads wait for as long as its sender says that it is trying again.
+//! A sender that will not say so gets a guessed time, in which only small writes wait.
 //! Nothing rests on that but progress: the attempt is checked like any other.
 
 use std::time::Duration;
@@ -17,8 +18,10 @@ pub const TURN_MAX: Duration = Duration::from_secs(50);
 pub const TURNS_KEPT_SINCE: Format = Format::V17;
 /// A sender that is silent for so long has given up.
 const SILENCE_MS_MAX: u64 = 3000;
-/// In the earlier format, the next attempt may take this many times as long as the last, and so long to open its load.
+/// In a turn that is not kept, the next attempt may take this many times as long as the last, so long at most, and so long to
+/// open its load.
 const SLACK: u64 = 4;
+const GUESSED_MS_MAX: u64 = 30_000;
 const OPENING_MS_MAX: u64 = 5000;
 /// Between two claims, for those who have waited.
 const GAP_MS: u64 = 500;
@@ -36,20 +39,14 @@ pub(super) struct Claim {
 
 impl Claim {
     /// A `write` of this `owner` has met a conflict, when its load had been open for `took_ms`.
-    pub fn note_conflict(
-        &mut self,
-        write: &Write,
-        owner: LoadId,
-        took_ms: u64,
-        format: Format,
-        time_ms: u64,
-    ) {
-        let (Some(reads), max_ms) = (&write.reads, TURN_MAX.as_millis() as u64) else { return };
+    pub fn note_conflict(&mut self, write: &Write, owner: LoadId, took_ms: u64, is_kept: bool, time_ms: u64) {
+        let Some(reads) = &write.reads else { return };
+        let max_ms = if is_kept { TURN_MAX.as_millis() as u64 } else { GUESSED_MS_MAX };
         if self.is_kept && self.owner != owner && time_ms >= self.lapses_ms {
             self.end(self.lapses_ms);
         }
         if took_ms < max_ms && time_ms >= self.ends_ms + GAP_MS {
-            (self.owner, self.is_kept) = (owner, format >= TURNS_KEPT_SINCE);
+            (self.owner, self.is_kept) = (owner, is_kept);
             (self.lapses_ms, self.ends_ms) = match self.is_kept {
                 true => (time_ms + SILENCE_MS_MAX, time_ms + max_ms),
                 false => {
@@ -75,7 +72,7 @@ impl Claim {
         }
     }
 
-    /// In the earlier format, a large write is known by its reads.
+    /// In a turn that is not kept, a large write is known by its reads.
     pub fn note_large_commit(&mut self, write: &Write, turn: LoadId, time_ms: u64) {
         let is_alike = !self.is_kept && write.reads.as_ref().is_some_and(|it| it.patterns == self.patterns);
         self.note_commit(Some(if is_alike { self.owner } else { turn }), time_ms);

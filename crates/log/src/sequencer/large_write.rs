@@ -18,7 +18,7 @@ impl Sequencer {
         draft: &mut Draft,
     ) -> Verdict {
         let StagedChanges { load, ref staged, additions, .. } = *changes;
-        let (time_ms, turn) = (draft.effect.time_ms, turn.unwrap_or(load));
+        let (time_ms, is_kept, turn) = (draft.effect.time_ms, turn.is_some(), turn.unwrap_or(load));
         let is_open = self.state.layout.loads.contains(&load);
         if is_open {
             let graphs = draft.loaded_targets().chain(write.clears.iter().copied());
@@ -34,13 +34,7 @@ impl Sequencer {
             if refusal == Outcome::Conflict
                 && let Some(opened_ms) = self.heartbeats.opened_ms.get(&load)
             {
-                self.claim.note_conflict(
-                    write,
-                    turn,
-                    time_ms.saturating_sub(*opened_ms),
-                    self.state.layout.format,
-                    time_ms,
-                );
+                self.claim.note_conflict(write, turn, time_ms.saturating_sub(*opened_ms), is_kept, time_ms);
             }
             return Err(refusal);
         }

@@ -176,6 +176,7 @@ impl Node {
             author: Some(client.clone()),
             reverts: Some(commit),
             turn: turn.owner(),
+            is_limited: !rights.is_all(),
             reads: Some(Reads { snapshot: latest.commit, patterns: undone.added_to(patterns) }),
             ..WriteRequest::new(deadline)
         };

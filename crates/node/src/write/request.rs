@@ -34,6 +34,8 @@ pub struct WriteRequest {
     pub reverts: Option<hexad_model::Commit>,
     /// The [turn](hexad_log::Record::InTurn) in which it is sent.
     pub turn: Option<hexad_log::LoadId>,
+    /// Whether its client may read or write only some graphs.
+    pub is_limited: bool,
     pub deadline: Instant,
 }
 
@@ -53,6 +55,7 @@ impl WriteRequest {
             author: None,
             reverts: None,
             turn: None,
+            is_limited: false,
             deadline,
         }
     }

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use hexad_log::{LoadOutcome, LoadRecord};
-use hexad_model::{Commit, Error, GraphRights, Result, Term};
+use hexad_log::{LoadOutcome, LoadRecord, Record};
+use hexad_model::{Commit, Error, GraphRights, Result, Role, ShardId, Term, Token};
 use hexad_node::load::Call;
 use hexad_node::load::confined::ConfinedClient;
 use hexad_node::testing::{TestCluster, TestConfig, count_rows, try_count_rows};
-use hexad_node::{Node, RevertRequest, UpdateRequest};
+use hexad_node::{Node, PlacementOrder, RevertRequest, UpdateRequest};
 use hexad_runtime::sim;
 use tokio::time::{Instant, sleep};
 
@@ -230,4 +230,73 @@ fn overruled_entries_hold_a_purge_up_until_they_are_removed() {
         disk.remove(path).unwrap();
         cluster.node(1).begin_purge(deadline()).await.unwrap();
     });
+}
+
+#[test]
+fn a_delete_from_more_graphs_than_a_note_lists_waits_for_no_other_commit() {
+    sim::run(0, async |world| {
+        let mut config = TestConfig::new(1);
+        config.settings.logged_quads_max = Some(100);
+        let cluster = TestCluster::start_with(&world, config).await;
+        let node = cluster.node(1);
+        let graphs = GraphRights::limited(Role::Read, vec!["x:/lab*".parse().unwrap()], Vec::new()).unwrap();
+        let token = Some(Token { graphs, ..Token::unlimited("0".repeat(64), Role::Read) });
+        node.log().append(Record::SetToken { name: "lab".into(), token }, deadline()).await.unwrap();
+        let quads =
+            |value| String::from_iter((0..1100).map(|it| format!("GRAPH <{it}> {{ <s> <p> {value} }} ")));
+        update(&node, &format!("INSERT DATA {{ {} }}", quads(1))).await.unwrap();
+        node.begin_purge(deadline()).await.unwrap();
+        cluster.wait_until("the purge ends", || node.log().layout().purge.has_ended()).await;
+        for value in 2..5 {
+            sleep(Duration::from_secs(6)).await;
+            let began = Instant::now();
+            update(&node, &format!("DELETE DATA {{ {} }}", quads(value))).await.unwrap();
+            assert!(began.elapsed() < Duration::from_millis(500), "{:?}", began.elapsed());
+        }
+        assert_eq!(count_rows(&node, "GRAPH ?g { <s> <p> ?value }").await, 1100);
+    });
+}
+
+/// Either of those waits for the rival's open load, which waits for the turn.
+#[test]
+fn an_update_that_waits_for_a_purge_or_a_split_gives_up_its_turn() {
+    for is_split in [false, true] {
+        sim::run(0, async |world| {
+            let mut config = TestConfig { shards: Some(1), ..TestConfig::new(3) };
+            config.settings.logged_quads_max = Some(1);
+            let cluster = TestCluster::start_with(&world, config).await;
+            let (node, rival) = (cluster.node(1), cluster.node(2));
+            update(&node, &format!("INSERT DATA {{ <a> <p> 1, 2 . {GHOSTS} }}")).await.unwrap();
+            update(&node, &format!("DELETE DATA {{ {GHOSTS} }}")).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+
+            let mut owner = pin!(update(&node, "INSERT { <a> <q> ?o } WHERE { <a> <p> ?o }"));
+            let mut step_until_open = async |is_open: bool| {
+                while node.log().layout().loads.is_empty() == is_open {
+                    assert!(poll_times(owner.as_mut(), 1).await.is_none());
+                    sleep(Duration::from_millis(50)).await;
+                }
+            };
+            step_until_open(true).await;
+            update(&rival, "INSERT DATA { <a> <p> 3 }").await.unwrap();
+            step_until_open(false).await;
+
+            if !is_split {
+                node.begin_purge(deadline()).await.unwrap();
+            }
+            let story = async {
+                if is_split {
+                    sleep(Duration::from_secs(1)).await;
+                    node.order(&PlacementOrder::Split(ShardId::ALL), deadline()).await.unwrap();
+                }
+                sleep(Duration::from_secs(10)).await;
+                assert_eq!(node.log().layout().loads.len(), 1, "the rival waits for the turn");
+                let resumed = Instant::now();
+                owner.await.unwrap();
+                assert!(resumed.elapsed() < Duration::from_secs(15), "{:?}", resumed.elapsed());
+            };
+            futures::join!(update(&rival, "INSERT DATA { <a> <p> 4, 5 }"), story).0.unwrap();
+            assert_eq!(count_rows(&node, "<a> <q> ?o").await, 5, "the rival has gone first");
+        });
+    }
 }

@@ -79,7 +79,10 @@ impl Session {
         let busy = |_| Error::Overloaded("this node is busy with another large update".into());
         let (place, memory) = timeout_at(deadline - LAST_TRY_MARGIN, room).await.map_err(busy)??;
 
+        // It may have to wait for a purge or a split, which waits for an open load, which waits for this turn.
+        let silence = turn.fall_silent().await;
         let load = take(node, LoadRecord::Open { token: env.random.u64() }, deadline).await?;
+        drop(silence);
         let own_node = node.clone();
         let _heartbeat = env.tasks.spawn(async move {
             loop {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -18,7 +19,7 @@ use tokio::time::{timeout, timeout_at};
 use super::Spool;
 use super::left_out::{self, LeftOut};
 use super::lists::{ListFile, Lists, note_graphs};
-use super::session::{AbortOnDrop, NO_ANSWER, Session, aborted, pause};
+use super::session::{AbortOnDrop, Session, aborted, pause};
 use super::tallies::{self, GraphTally, Tallies};
 use super::terms;
 use crate::load::{StagedFiles, admit_commit, load_folder};
@@ -61,6 +62,7 @@ struct AllLists {
     steps: Vec<Lists>,
     /// Each with the number of steps before it.
     clears: Vec<(usize, GraphTarget)>,
+    passes: AtomicUsize,
 }
 
 /// What all sorts of one pass over the lists read.
@@ -68,6 +70,8 @@ struct Input {
     session: Arc<Session>,
     lists: Arc<AllLists>,
     left_out: Arc<LeftOut>,
+    /// Its number, which is in the names of its files.
+    pass: usize,
     /// How many steps come before the last clear of each.
     cleared_after: FxHashMap<GraphTarget, usize>,
     /// Each quad is counted by the one sort that has it by its subject.
@@ -86,8 +90,8 @@ impl Spool {
         let Self { session, file, steps, clears } = self;
         let mut graphs = BTreeSet::new();
         note_graphs(&mut graphs, steps.iter().flat_map(|lists| lists.graphs.iter().copied()));
-        let (lists, left_out) =
-            (Arc::new(AllLists { file, steps, clears }), Arc::new(LeftOut::find(&session.0).await?));
+        let lists = Arc::new(AllLists { file, steps, clears, passes: 0.into() });
+        let left_out = Arc::new(LeftOut::find(&session.0).await?);
         let fetching = Fetching { time_max: FETCH_TIME.into(), passed_over: Mutex::default() };
         let (files, counts, tallies) = lists.sort(&session.0, &left_out, &fetching).await?;
         let lists = Some(lists).filter(|_| !left_out.is_empty());
@@ -112,6 +116,7 @@ impl AllLists {
             session: session.clone(),
             lists: self.clone(),
             left_out: left_out.clone(),
+            pass: self.passes.fetch_add(1, Relaxed),
             cleared_after,
             tallies,
         });
@@ -175,9 +180,7 @@ impl Input {
     ) -> Result<(Vec<String>, ChangeCounts)> {
         let Session { node, load, layout, .. } = &*self.session;
         let env = &Env { disk: self.lists.file.room.disk.clone(), ..node.env().clone() };
-        let shard = layout.placement.shards()[shard_index].id;
-        // A later pass has looked at a later commit, and so has other names.
-        let pass = self.left_out.looked_at;
+        let (shard, pass) = (layout.placement.shards()[shard_index].id, self.pass);
         let mut files = ["deleted", "inserted"].map(|kind| {
             StagedFiles::new(env, node.log(), (*load, shard), format!("{kind}{pass}{order:?}"), FILE_BYTES)
         });
@@ -298,12 +301,9 @@ impl StagedWrite {
             if *sorts == SORTS_AGAIN_MAX {
                 self.store_all().await?;
                 *sorts += 1;
-            } else if latest.looked_at > left_out.looked_at {
+            } else {
                 (*left_out, *sorts) = (Arc::new(latest), *sorts + 1);
                 *files = lists.sort(&self.session.0, left_out, &self.fetching).await?.0;
-            } else {
-                // The new files need names of their own.
-                pause(NO_ANSWER, self.session.0.deadline).await?;
             }
         }
     }
@@ -419,7 +419,8 @@ impl StagedWrite {
                 true => Record::LargeWrite(write.clone(), changes),
                 false => Record::LargeWriteWith(write.clone(), changes, provisos.clone()),
             };
-            let record = node.write_by(record.with_idle(idle).in_turn(session.turn.owner()), request, graphs);
+            let in_turn = session.turn.asked_by(session, request);
+            let record = node.write_by(record.with_idle(idle).in_turn(in_turn), request, graphs);
             let reason = match node.log().append(record, deadline).await {
                 Ok(Outcome::Load(LoadOutcome::Committed(commit))) => {
                     turn.into_iter().for_each(|mut turn| *turn = Some((commit, tokio::time::Instant::now())));
@@ -455,7 +456,9 @@ impl StagedWrite {
                 }
                 Ok(Outcome::Conflict) => {
                     drop(turn);
-                    session.turn.keep(session);
+                    if in_turn.is_some() {
+                        session.turn.keep(session);
+                    }
                     rechecks += 1;
                     if rechecks <= RECHECKS_MAX && self.bring_forward(&mut write).await? {
                         provisos.hidden = node.may_hide_conflicts(request).then(Vec::new);
