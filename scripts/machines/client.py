@@ -165,11 +165,19 @@ def watch(kit: Kit, args: argparse.Namespace) -> None:
         time.sleep(1)
 
 
+def zone_by_zone(kit: Kit, urls: list[str]) -> list[str]:
+    """In a random order in which the zones take turns. A request that fails over goes to the next two, and so leaves its zone."""
+    zone_of_host = {machine["host"]: machine["zone"] for machine in kit.machines}
+    zones: dict[str, list[str]] = {}
+    for url in random.sample(urls, len(urls)):
+        zones.setdefault(zone_of_host[urllib.parse.urlsplit(url).hostname], []).append(url)
+    places = {url: place / len(nodes) for nodes in zones.values() for place, url in enumerate(nodes)}
+    return sorted(places, key=places.__getitem__)
+
+
 def run_step(kit: Kit, name: str, rate: int, options: list[str]) -> dict[str, Any]:
     """Runs `hexad bench` through all ready nodes, and gives its figures. It saves the answers for `check`."""
-    # A request that fails over goes to the next of them, which should not always lie in the same zone.
-    ready_nodes = list(ask_all(kit, "/ready", timeout=READY_SECONDS))
-    endpoints = ",".join(random.sample(ready_nodes, len(ready_nodes)))
+    endpoints = ",".join(zone_by_zone(kit, list(ask_all(kit, "/ready", timeout=READY_SECONDS))))
     prefix, began, before = kit.out / f"{name}-{rate}", time.time(), os.times()
     words = ["bench", f"--triples={kit.triples}", f"--endpoint={endpoints}", "--clients=300", "--check=20"]
     words += ["--param=timing=true"]

@@ -23,8 +23,8 @@ use crate::record::Record;
 const UNPACED_REPLICAS: usize = 48;
 const GAP_PER_REPLICA: Duration = Duration::from_micros(150);
 /// Replicas that have machines of their own hear of a round side by side. So only those that share one make a gap
-/// that is longer than [`GATHERING`].
-const GAP_PER_REPLICA_OF_A_HOST: Duration = Duration::from_micros(500);
+/// that is longer than [`GATHERING`]. A round costs each of them nearly a millisecond (journal/runs/small-clusters.md).
+const GAP_PER_REPLICA_OF_A_HOST: Duration = Duration::from_micros(2_500);
 /// With few replicas the rounds cost little, so slowing them much would gain the reads nothing.
 const BUSY_GAP_PER_REPLICA_MAX: Duration = Duration::from_micros(1_500);
 /// In a lasting overload, longer gaps were measured to gain the reads little more (journal/bugs/i1-fault-on-busy-cores.md).
@@ -232,6 +232,6 @@ mod tests {
         let congested = [4, 32, 512].map(|nodes| gap_at(nodes, 1, Duration::from_millis(400)).as_millis());
         assert_eq!(congested, [24, 192, 250]);
         let gap = |nodes, nodes_per_host| gap_at(nodes, nodes_per_host, Duration::ZERO);
-        assert_eq!([gap(32, 1), gap(512, 1), gap(512, 128)], [Duration::ZERO, GATHERING, GAP_MAX]);
+        assert_eq!([gap(32, 1), gap(512, 1), gap(1000, 25)], [Duration::ZERO, GATHERING, GAP_MAX]);
     }
 }
