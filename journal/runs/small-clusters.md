@@ -14,6 +14,8 @@ Later runs ask the same of later builds: a change to round trips or packets can 
 **May the full size be run?** It costs seven times as much, so only if both have no errors. Before the fourth run that was fixed to mean: none in the main job, from its first second on a merged cluster,
 and none when the leader's machine and then a zone are cut off at 60% of the highest rate that has held for a minute without one. Run 3 tried the faults at 60% of a rate that had not held, and not at all on 1,000 nodes.
 
+**Do 1,000 nodes pass that with rounds 60 ms apart?** Run 5 found the longer gap only on a warm cluster, so a sixth run has it from the first second. It holds only those 40 machines.
+
 ## Three runs
 
 All had 2 billion triples, TLS, tokens, 300 clients who ask every node, 50,000 written triples/s, bands with literals hashed, and builds without LTO. **Each figure is from one step, and each run had other machines, which vary twofold in speed.**
