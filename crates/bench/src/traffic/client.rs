@@ -297,7 +297,8 @@ impl Client {
         let mut request = request.body(Full::new(body))?;
         request.headers_mut().extend(self.headers.clone());
         let tried = Mutex::new(Vec::new());
-        let sent = self.send(endpoints, &request, keep_body, endpoints.all.len().min(3) - 1, &tried);
+        let spare_tries = endpoints.all.len().min(3) - 1;
+        let sent = self.send(endpoints, endpoints.next(), &request, keep_body, spare_tries, &tried);
         let reply = timeout(self.args.timeout, sent).await.map_err(|_| {
             anyhow!("no reply within {:?} from {}", self.args.timeout, tried.lock().join(" or "))
         })??;
@@ -308,12 +309,12 @@ impl Client {
     async fn send(
         &self,
         endpoints: &Endpoints,
+        endpoint: &Endpoint,
         request: &Request<Full<Bytes>>,
         keep_body: bool,
         spare_tries: usize,
         tried: &Mutex<Vec<String>>,
     ) -> Result<Reply> {
-        let endpoint = endpoints.next();
         tried.lock().push(endpoint.host.clone());
         let mut addressed = request.clone();
         *addressed.uri_mut() = endpoint.path_and_query.clone();
@@ -332,12 +333,14 @@ impl Client {
         };
         *endpoint.shunned_until.lock() = Instant::now() + SHUN_FOR;
         self.failovers.fetch_add(1, SeqCst);
+        // In the order of the list, so that one in which the zones take turns is sure to lead out of a lost zone.
+        let next = &endpoints.all[(endpoint.index + 1) % endpoints.all.len()];
         tokio::select! {
             Ok(reply) = first, if is_waiting => {
                 *endpoint.shunned_until.lock() = Instant::now();
                 Ok(reply)
             }
-            second = Box::pin(self.send(endpoints, request, keep_body, spare_tries - 1, tried)) => second,
+            second = Box::pin(self.send(endpoints, next, request, keep_body, spare_tries - 1, tried)) => second,
         }
     }
 }
