@@ -27,8 +27,6 @@ const CALM_TIMES: f64 = 1.1;
 const LEFT_SHARE_MAX: f64 = 0.93;
 /// An extra that would get less of its shard's work is of no use.
 const USEFUL_SHARE_MIN: f64 = 0.01;
-/// While hosts are scarce, so is one that takes less than this share of the mean work. A new one must take more.
-const SCARCE_SHARE_MIN: f64 = 0.09;
 /// An extra is built where this share of the node's room stays free, and goes when half of that is left.
 const FREE_SHARE_MIN: f64 = 0.25;
 /// One in so many of a copy's nodes, and at least two, keep room for its largest shard.
@@ -107,7 +105,7 @@ impl Work {
     }
 
     /// Whether the shard's other nodes could do without `extra`. Below `floor`, no node counts as busy.
-    /// Where a busy node `lacks_hosts`, it is enough that they would not be busy themselves.
+    /// Where a busy node `lacks_hosts`, it is enough that they would not be busy themselves, or have little more to do.
     fn can_spare(&self, extra: Extra, extras: &[Extra], floor: f64, lacks_hosts: bool) -> bool {
         let Some(&(_, demand)) = self.shards.get(&extra.shard) else { return false };
         let mut holders = self.other_work(extra.shard, extras);
@@ -115,9 +113,10 @@ impl Work {
         holders.retain(|&(node, _)| node != extra.node);
         let without = self.level(extra.shard, &holders);
         let (taken, mean) = ((without - with) * holders.len() as f64, self.mean.max(floor / BUSY_TIMES));
+        let is_slight = demand * f64::from(extra.per_mille) / 1e3 <= (1.0 - LEFT_SHARE_MAX) * without;
         without <= CALM_TIMES * mean
             || taken <= USEFUL_SHARE_MIN * demand
-            || lacks_hosts && (without <= BUSY_TIMES * mean || taken.min(demand) <= SCARCE_SHARE_MIN * mean)
+            || lacks_hosts && (without <= BUSY_TIMES * mean || is_slight)
     }
 }
 
