@@ -56,10 +56,13 @@ and that node often held an extra itself. These are pairs of random skews on 16 
 | --- | --- | --- |
 | 1.1 times the mean, as before | 60 of 3,000 | 2.38 |
 | 1.3 times | 7 of 3,000 | 1.96 |
-| **1.45 times, or it takes under 0.09 of the mean; but only if no idle host is left** | **1 of 20,000** | 1.72 |
+| 1.45 times, or it takes under 0.09 of the mean; but only if no idle host is left | 1 of 20,000 | 1.72 |
 
 Without that last condition, a node that cannot be relieved for want of disk would leave the others no margin between getting an extra and losing it.
-The planning is greedy, so the test can still fail, in about one run of 500. Its limit was not changed.
+
+That rule still failed the test's next case, in which most shards fall idle and each has 0.11 of the mean. In a port of the planning to Python, with such sparse skews in half of the pairs, it failed 31 of 6,000.
+**An extra now goes if its part is under 7% of what the shard's nodes would have,** which is what a new one must gain. That failed 2 of 36,000 in the port, and the worst was 2.03.
+So the planning is still greedy, and the limit is no guarantee. The test [now has fixed cases](replaced-tests.md#fixed-cases-for-extras).
 
 ## What failed
 
