@@ -159,8 +159,9 @@ impl State {
 
     fn is_lost(&self, net: &Network, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| {
-            let is_first_dial =
-                peer.pinged_at == peer.unconfirmed_since && net.is_dialling(node, Ping::TRAFFIC_CLASS);
+            // Once the dial is answered, the greeting and the ping have yet to be.
+            let is_first_dial = peer.pinged_at == peer.unconfirmed_since
+                && net.is_dialling(node, Ping::TRAFFIC_CLASS, TIMEOUT_MIN);
             let limit_min = if is_first_dial { LOST_AFTER_DIALLING } else { UNAVAILABLE_AFTER };
             let limit = (self.lateness() * LOST_AFTER_LATE_PINGS).clamp(limit_min, LOST_AFTER_MAX);
             peer.refuses_connections || peer.unconfirmed_since.is_some_and(|since| since.elapsed() >= limit)

@@ -78,6 +78,21 @@ fn a_peer_is_not_lost_while_its_first_dial_is_young() {
 }
 
 #[test]
+fn nor_is_it_between_the_answer_to_that_dial_and_that_to_its_ping() {
+    for_each_seed(async |world| {
+        let node = ring(world, 9).await.node(9);
+        world.set_dial_time(3 * SECOND);
+        node.peers().check(4);
+        let began = Instant::now();
+        while began.elapsed() < 4 * SECOND {
+            assert!(!node.peers().is_lost(4), "after {:?}", began.elapsed());
+            sleep(SECOND / 1000).await;
+        }
+        assert!(world.slow_dials() > 0, "it was connected already");
+    });
+}
+
+#[test]
 fn a_shard_that_is_cut_off_is_reported_within_five_seconds_with_every_replica() {
     for_each_seed(async |world| {
         let cluster = ring(world, 9).await;

@@ -431,10 +431,11 @@ impl Network {
         self.connection(to, traffic_class).opened.wait().await.clone()
     }
 
-    /// Whether a message that [watches queries](Message::WATCHES_QUERIES) must wait for the machine of `to` to answer a dial.
-    pub fn is_dialling(&self, to: NodeId, traffic_class: TrafficClass) -> bool {
+    /// Whether a message that [watches queries](Message::WATCHES_QUERIES) must wait for the machine of `to` to answer a dial,
+    /// or did so until less than `grace` ago.
+    pub fn is_dialling(&self, to: NodeId, traffic_class: TrafficClass, grace: Duration) -> bool {
         self.existing(to, self.lane_for_watching(to, traffic_class))
-            .is_some_and(|it| it.is_dialling.load(Relaxed))
+            .is_some_and(|it| it.dialled_at.get().is_none_or(|at| at.elapsed() < grace))
     }
 
     /// How long this node's connections have lately taken to open, if it has opened any.

@@ -11,7 +11,6 @@
 use std::future::pending;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -125,7 +124,7 @@ impl<'a> Opener<'a> {
             };
             let lateness = async {
                 timeout_at(deadline, handshake.is_greeting.wait()).await?;
-                connection.is_dialling.store(false, Relaxed);
+                connection.dialled_at.get_or_init(Instant::now);
                 timeout(SILENCE_MAX, pending()).await?
             };
             tokio::select! {

@@ -42,8 +42,8 @@ pub(super) struct Outbound {
     pub traffic_class: TrafficClass,
     pub outbox: Outbox,
     pub began: Instant,
-    /// No dial has been answered yet.
-    pub is_dialling: AtomicBool,
+    /// When a dial was first answered.
+    pub dialled_at: OnceLock<Instant>,
     /// Unset while the peer is being dialled and greeted.
     pub opened: SetOnce<Result<()>>,
     opening_ended_at: OnceLock<Instant>,
@@ -141,7 +141,7 @@ impl Outbound {
             traffic_class,
             outbox: Outbox::new(&network.leaving, &network.tasks, traffic_class),
             began: Instant::now(),
-            is_dialling: AtomicBool::new(true),
+            dialled_at: OnceLock::new(),
             opened: SetOnce::new(),
             opening_ended_at: OnceLock::new(),
             calls: Mutex::default(),
