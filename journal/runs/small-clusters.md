@@ -85,6 +85,62 @@ The counts include the 600 commits that make and revoke the clients' tokens, for
 
 **What stands in the way** is the cost of a process for each shard: a feed, a look-up and a task each wake one. 1,000 queries/s would need about a fifth of today's messages, and so one process for a machine's shards, which is what 39 nodes are.
 
+## Three more runs
+
+The method was the same, but the machines were slower: the host took a fifth of the median one's time, and over half of the worst one's. `carry_wide_stages` was off. The runs took 105, 178 and 45 core-hours.
+The oracle checked 319 and 220 answers of run 4, 319, 320 and 220 of run 5, and 220 of run 6. **None was wrong.**
+
+| run | build | what was new |
+| --- | --- | --- |
+| 4 | a6ef1aed | nothing since 3a4bbd0e |
+| 5 | 76ea7aa4, with a switch for the gap between rounds | [the remedies for a lost zone](../a-lost-zone.md), and dropped extras are deleted at once |
+| 6 | the same, with the gap at 60 ms | only 1,000 nodes |
+
+| 39 machines; p99 in ms | target | run 4 | run 5 |
+| --- | --- | --- | --- |
+| the main job's first minute; its writes | 150; 60 | 392; 159 | **375; 184** |
+| a later step of it | | 292, with zstd | 283; 135 |
+| main mix at 1,500/s, for a minute | 2,500/s | no errors, 450 to 680 | no errors, 650 to 680. A second minute had one time-out. |
+| at 2,500/s | | 0.5% failed | not run |
+| the leader and then a zone cut off, at 900/s | no errors, 500 | 57 of 53,800 refused | **no errors;** 372, 401 and **761** for the three clients |
+| another zone, at 1,500/s | | 7.8% refused | not run |
+| varied mix 7411, its first minute at 3,000/s | | one error | 25 of 225,000 refused, which the nodes put down to an outage of the log |
+| then at 6,000/s | 12,000/s, 250 | 3.5%, and later 11% refused | **no errors for a minute, 400** |
+| the load's last loader, s | | 158 | 196 |
+
+Run 4 showed two faults of the extra replicas. Run 5 has the remedies for both, so neither was measured by itself.
+
+- **Five of a busy shard's six extras lay in the zone that was then cut off.** Each zone planned its own, and the one that got the others' overflow seemed busiest.
+- **Dropped extras filled the disks.** Each was kept for `query_time_max`, as any replica that has moved. When the mix changed, no node had room, and the last shard got no extra in three minutes.
+  Now [only queries that can start again](../../crates/node/src/query/routing.rs) read extras, so one can go after `demand_window`.
+
+Two other set-ups gained nothing that we can show:
+
+- **Two copies in each zone, without bands,** on 39 further machines. The main job had a p99 of 805 ms, 11% failed at 2,500/s, and 16% of the varied mix at 6,000/s. Thirteen nodes do not divide, so one in each zone held two of seven shards, and those waited most for cores. Even copies were not tried.
+- **`carry_wide_stages`,** after a restart. The p99 went from 283 to 239 ms, and "gene to trials" from 108 to 75. But a look-up, which it does not touch, went from 27 to 18 as well.
+
+### 1,000 nodes, in three copies a zone
+
+| the main job | rounds apart, ms | errors | typical; p99, ms | writes' p99, ms | busy cores |
+| --- | --- | --- | --- | --- | --- |
+| run 4, while star files were built: its first minute | 25 | 1.1% | 338; none | 21,800 | 70 |
+| run 5, without star files: its first 40 s | 25 | 10 time-outs | 184; 4,101 | 2,360 | 67 |
+| three steps of 22 or 25 s, in turn with the next row's | 25 | 1; 0; 0 | 126, 81, 101; 1,962, 1,184, 1,957 | 952, 720, 791 | 60, 53, 61 |
+| | **60** | none | 72, 52, 77; 949, 683, 1,438 | 689, 635, 815 | 51, 46, 52 |
+| one step before those | 100 | none | 83; 1,601 | 781 | 53 |
+| **run 6, without star files: its first minute** | 60 | **none** | 110; **2,073** | 1,394 | 61 for 975 nodes |
+| then the leader's machine and a zone cut off, at 120/s | 60 | **none** | 110; **1,558** | 3,373 | 54 |
+
+**The longer gap won in every pair,** by a seventh of the CPU and a quarter to a half of the p99, and is now [the rule](../../crates/log/src/voter/pacing.rs) where 24 replicas share a machine. The leader would have widened it by itself
+if its own queries had waited, but it holds no shard. The p99 still misses its target eightfold. In the first minute of run 6, one machine's nodes were missing from the client's report; that was not traced.
+
+**Two earlier steps with those faults had 15 failed queries each, and both were the client's doing.** It tried three nodes for a query, and all three lay in the zone that was cut off.
+My first remedy put the zones in turn in its list, and changed nothing, since it took any endpoint for the next. Now it follows the list.
+
+**Star files harm such a cluster while they are built.** Each process rests by its own work, so 25 of them on a machine take 25 times the share. That is by reading, and is not mended. Runs 5 and 6 set `star_files_shards_min` so that there are none.
+
+So both clusters met the condition above, narrowly and each in one run, and [the full size](full-size.md) was run.
+
 ## Six nodes, beside 7c73128f
 
 f6e1fb88 ran in turn with 7c73128f on one machine, with 30 million triples, new seeds and builds without LTO. The host was busy in all runs but the first, so the waits show little. No checked answer was wrong, of about 3,300 in each run.
