@@ -232,6 +232,6 @@ mod tests {
         let congested = [4, 32, 512].map(|nodes| gap_at(nodes, 1, Duration::from_millis(400)).as_millis());
         assert_eq!(congested, [24, 192, 250]);
         let gap = |nodes, nodes_per_host| gap_at(nodes, nodes_per_host, Duration::ZERO);
-        assert_eq!([gap(32, 1), gap(512, 1), gap(1000, 25)], [Duration::ZERO, GATHERING, GAP_MAX]);
+        assert_eq!([gap(32, 1), gap(512, 1), gap(1024, 32)], [Duration::ZERO, GATHERING, GAP_MAX]);
     }
 }
