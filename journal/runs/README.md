@@ -38,3 +38,4 @@ Give a new run a file of its own, and a line here.
 - [What the closed rules cost](cost-of-the-closed-rules.md), and [how many sound requests they refuse](needless-refusals.md)
 - [The recorded check of datagrams, extra replicas and star files](recorded-check-of-datagrams-and-extras.md)
 - [The recorded check with power cuts and disordered datagrams](recorded-check-of-power-cuts.md), with the audit, tables and deletes after purges
+- [Six nodes at version 0.3.0](six-nodes-at-0.3.0.md), beside 7c73128f
