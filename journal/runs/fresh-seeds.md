@@ -26,7 +26,32 @@ On that evidence two disks are slow and one is not, and handing over is right. I
 `tests/tests/simulation/sweep.sh` ran the seeds from 0 on in all 29 scenarios, on 7c73128f's code with the new random streams. Two of 22,000 runs failed, both of the simulated operator: [one bug, and one wrong test](../replaced-tests.md).
 That is one in 11,000, where the goal is one in 100,000. It has not been repeated since the fixes.
 
+## The second sweep
+
+It had six threads at idle priority on a crowded machine, so it is small. **It cannot show the goal of one in 100,000.**
+
+| what | code, about | runs | failed |
+| --- | --- | --- | --- |
+| all 29 scenarios, from seed 900015 | a6ef1aed, scrambled both ways | 399 | 0 |
+| the same, from seed 910000 | b1ebc969 | 706 | 0 |
+| all 948 tests of the log, the store and the node, with the shift 71000 | a6ef1aed, scrambled both ways | 948 | 2 |
+| those that take under 2 s, with shifts from 72000 | 1618dc48 for the node's, in part | 1,546 | 2, of which one replayed the other's saved case |
+| the simulated ones that take under 5 s, with shifts from 81000 | b1ebc969 | 1,214 | 2 |
+| 42 property tests, which draw new cases in every run, 40 times each | b1ebc969 | 1,680 | 0 |
+
+Some of the 948 have no seed. So the directed tests fail far more often than the scenarios: about one run in 700, and a few of them with one seed in five.
+
+| test | how often | cause | outcome |
+| --- | --- | --- | --- |
+| `replicas_that_are_slow_to_apply_a_commit_are_overload` | 1 shift in 5 | A replica that stalled as a stand-in went to the end of the rotation each time. So it never failed the query itself, no verdict was reached, and the query ran to its deadline. | Replicas that are past hope now rank last. None of 60 shifts fails, and four that we timed were refused after 5 to 7 s. The router has a test of it. |
+| `the_entry_node_learns_which_member_is_frozen` | 1 in 3 | A second member is doubted for one ping, by design. | [The test was wrong](../replaced-tests.md#a-second-member-that-is-doubted). |
+| the same, as replaced, with the shift 82000 | 1 in about 70 | The frozen member was not yet shunned when the query ended. The answer was right. | **Not traced.** |
+| `any_skew_comes_to_rest_without_a_busy_node` | 4 runs in 10 | Old extras kept the hosts that a busy shard needed. It failed a run of CI too. | Mended by c6b592ed and 5c0ff596. |
+| `queries_and_writes_that_must_leave_their_zone_wait_for_their_connections` | 6 in 150 | A peer's longer limit ended when its slow dial was answered, a few milliseconds before its ping was. It then counted as lost, and the query reported its shard as unreachable. | The limit now lasts 100 ms beyond the dial. None of the same 150 fails, and `slow_dials.rs` has a test of that moment. |
+
+None lost a write or gave wrong rows. The two new directed tests were not run without their fixes; the tests that found the faults were.
+
 ## What is left
 
-The first sweep had about six minutes of a busy machine, and gave most tests two to five seeds. It would probably miss a test that fails with one seed in ten, and says nothing about the goal of one in 100,000.
-The seeded tests of the store, the scheduler and the server, and those within the crates' sources, were not swept.
+Most directed tests have had between two and ten seeds, and the dearest fewer. That would often miss a test that fails with one seed in ten.
+The seeded tests of the scheduler, the runtime and the server were not swept.
