@@ -6,7 +6,7 @@ A script is in `tests/known_bugs/`, or in its `fixed/` once the issue has ended.
 | when | account or script |
 | --- | --- |
 | A limited token's update reads beside more hidden writes than the log remembers, or a hidden load of over 1,024 graphs. | [S18-conflicts-with-hidden-writes](S18-conflicts-with-hidden-writes.md) |
-| After a purge, an update deletes erased triples again. | `R6-delete-stores-an-erased-graph.py`, [R6-delete-stores-erased-text](R6-delete-stores-erased-text.md), `R6-limited-delete-stores-erased-text.py` |
+| After a purge, one update deletes erased triples again, and is unusually large. | [R6-delete-stores-erased-text](R6-delete-stores-erased-text.md) |
 | On most of the commit log's machines at once, both files that say how far it went are damaged. | [most-voters-lose-both-ends](most-voters-lose-both-ends.md) |
 | A voter's disk has been full for more than a few MiB of writes, and then the leader is lost. | [voter-left-behind-on-a-full-disk](voter-left-behind-on-a-full-disk.md) |
 | A voter comes back to a trimmed log on a full disk, while a second zone is down. | [discarding-only-behind-the-base](../discarding-only-behind-the-base.md) |
@@ -30,7 +30,6 @@ A script is in `tests/known_bugs/`, or in its `fixed/` once the issue has ended.
 | A `SERVICE` is joined only on labels, numbers, dates or other typed values. | [terms-sent-to-a-service](../terms-sent-to-a-service.md) |
 | A cluster is retired down to one zone, whose only voter holds no replica or only second copies, and its commit log has damage that the scrub has not reached. | [last-zone-keeps-a-damaged-replica](last-zone-keeps-a-damaged-replica.md) |
 | In such a retirement, a node that stays restarts just after the others have lost their votes. | `alone/last-zone-restarts-as-the-others-leave.py` |
-| After a purge, a large update takes over a fifth of its timeout. | [large-update-conflicts-with-itself](large-update-conflicts-with-itself.md) |
 | A recovery has rebuilt a subject side. | [hub-move-blocks-a-revert-on-a-rebuilt-side](hub-move-blocks-a-revert-on-a-rebuilt-side.md) |
 | The commit log's disks are full. | `backup-by-files-from-a-full-disk.py` |
 | A release has barely 90% of its graph's triples, and others keep inserting and deleting there. | `J80-release-at-the-limit.py` |
