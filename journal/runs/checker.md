@@ -130,6 +130,17 @@ Each row is one run. The main job is `--triples`, `--rate`, `--write-rate` and `
 is lost, and includes the clients' rest of 0.1 s (0.25 s on 96 nodes). Nodes have 256 MiB unless the row says otherwise.
 [old-seeds.sh](../../crates/checker/old-seeds.sh) has the whole commands of eight; the others differ as their rows say.
 
+On `b1ebc969`, built with LTO, **none of the three seeds passed.** They ran two at a time on 20 shared cores, with a load of 190 to 380, and their stops were not traced. No older build ran beside them, so they cannot show whether this one is worse.
+
+| seed | longest stop of reads | verdict |
+| --- | --- | --- |
+| 2003 | 10.65 s | **2 s broken** nine times, and only 15 of its 29 faults fitted into the main job, of which half was refused or failed. No other promise was broken. |
+| 5005 | 8.95 s | **2 s broken** four times, and two fifths of the main job were refused or failed. No other promise was broken. |
+| 1003 | | Stopped unchecked after seven minutes. |
+| 2003, shortened to 10 million triples, six kinds of fault and 100 s, on eight idle cores | 4.91 s | **2 s broken** in 2 of 12 faults: `kill:node` during the load (2.42 s), and the last `pause:leader-zone`. The other ten stopped reads for 0.74 s at most. 597 of the main job's queries were refused. |
+
+An earlier run of 2003, on a6ef1aed with the first version of [the line](../a-lost-zone.md), was stopped before its verdict, at a load of up to 420. Over half of its main job had failed.
+
 On `1b3696b`, built with LTO, seeds 5005 and 1003 **passed** once each, with `--timed` and with CI running beside them. The runs just below were built without LTO, on a machine with a load of 120 to 260.
 One pass of each does not show that [I1](../bugs/i1-fault-on-busy-cores.md#the-latest-runs) is cured.
 
