@@ -10,3 +10,8 @@
 **Not checked.** No container engine was at hand, so the Dockerfile has never been built, or even parsed by one, and its base images were not pulled.
 Outside a container, on Debian 12 as in the image, its command ran a node from a cluster's file with `HEXAD_ID` as its whole environment, took a write, and stopped with 0 on SIGTERM. That was as root, on loopback.
 The binary needs only libc, libm and libgcc_s. The packaged unit differs from the one that `tests/systemd.sh` runs only in the binary's path, and was not started under systemd.
+
+## Version 0.3.0
+
+The wheel and the Debian package were built from 41ee8539, and each was installed outside the checkout. With each, the tutorial and the clients' recipes ran as they are printed.
+So did the main job, for 20 s on six nodes with 10 million triples. It kept all limits, and none of 4,651 and 4,703 checked answers was wrong.

@@ -23,7 +23,8 @@ Give a new run a file of its own, and a line here.
 - [40 billion triples on 399 machines](forty-billion.md), and [the check after it](check-after-the-first-full-run.md), with the timed seeds
 - [40 billion triples again](forty-billion-again.md), where the load collapsed
 - [What hedged calls, derived structures and fewer syncs cost six nodes](cost-of-hedged-calls.md)
-- [The two smaller clusters](small-clusters.md), in three runs
+- [The two smaller clusters](small-clusters.md), in six runs
+- [The full size with version 0.3.0](full-size.md), and what 240 billion triples need
 - [Where the time goes](where-the-time-goes.md), on 39 machines and at the full size
 - [A machine's share of that, on 18 machines](a-machines-share.md), merged, with faults
 - [A thousand small nodes again](thousand-nodes-again.md), where the main job collapsed

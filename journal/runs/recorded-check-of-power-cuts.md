@@ -94,3 +94,19 @@ Several splits failed beside the faults, and were not tried again. Shards did sp
 ## The page of promises
 
 The shortened page was read against that of a6ef1aed. Fourteen lines had lost a condition or a bound, and 5423a47a gave those back.
+
+## After the last fixes
+
+The same seven runs were repeated once on 5f85b432, which has the code of version 0.3.0, with the new seed 129356. They ran side by side on a busy machine, so no time was judged.
+
+| run | verdict | commits | reads | faults | power cuts |
+| --- | --- | --- | --- | --- | --- |
+| hogs | held |  |  |  |  |
+| memory | held | 2,964 | 11,444 | 41 |  |
+| upgrade | held | 4,405 | 11,741 | 41 | 46 |
+| datagrams | held | 3,393 | 12,334 | 33 |  |
+| deletes | held | 5,663 | 12,837 | 55 |  |
+| power | held | 3,276 | 13,997 | 45 | 81 |
+| disasters | held | 2,431 | 12,484 | 12 | 87 |
+
+All 19,005 audited answers had their records. The scrambled run with hogs peaked at 89 of 128 MiB. The upgrade began with 7c73128f.
