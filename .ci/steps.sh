@@ -67,6 +67,13 @@ checker() {
   rm -rf "$folder"
 }
 
+# A rolling upgrade of a running cluster of that format's last build.
+upgrade_from() { # FORMAT
+  needs "format-$1-build"
+  HEXAD_BINARY=$PWD/target/format-$1/debug/hexad checker --seed 1 --faults upgrade --next-binary target/quick/hexad \
+    --triples 100000 --rate 20 --write-rate 1000 --seconds 150 --writers 1 --readers 1 --rest-ms 150
+}
+
 # Setting up and building
 
 step_build_tools() {
@@ -122,6 +129,7 @@ step_release_build() {
 step_format_12_build() { build_release bca937f0 format-12; }
 step_format_15_build() { build_release 1e4bca27 format-15; }
 step_format_16_build() { build_release 7c73128f format-16; }
+step_format_17_build() { build_release 14e1b461 format-17; }
 
 # These sources, with a later format.
 step_next_format_build() {
@@ -256,11 +264,8 @@ step_rolling_upgrade() {
     --triples 100000 --rate 20 --write-rate 1000 --seconds 150 --writers 1 --readers 1 --rest-ms 150
 }
 
-step_upgrade_from_16() {
-  needs format-16-build
-  HEXAD_BINARY=$PWD/target/format-16/debug/hexad checker --seed 1 --faults upgrade --next-binary target/quick/hexad \
-    --triples 100000 --rate 20 --write-rate 1000 --seconds 150 --writers 1 --readers 1 --rest-ms 150
-}
+step_upgrade_from_16() { upgrade_from 16; }
+step_upgrade_from_17() { upgrade_from 17; }
 
 step_checker_short() { checker --seed 1 --faults short; }
 

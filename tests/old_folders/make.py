@@ -9,6 +9,7 @@ Each case becomes VERSION/CASE.tar.zst beside this file. One that exists is neve
     expected.nq           its quads, worked out from the requests that were sent
     undone.nq             after a recovery: the quads once that is undone
     tagged.nq             the quads of the tag `release`
+    audit.jsonl           what `hexad audit --json` listed
     facts.json            the port, the last commit, the tokens, and writes that had an idempotency key
 
 An archive is kept only if the binary that wrote it then finds exactly the expected quads in it.
@@ -406,6 +407,29 @@ def tags_bands_purge(cluster: Cluster) -> None:
     cluster.manage("down")
 
 
+def audited(cluster: Cluster) -> None:
+    """Has the audit's records of reads, writes and refusals on every node. They are kept for a century."""
+    cluster.found_with_tokens(3, "shards=2", 'http.audit_keep="100y"')
+    cluster.write_in_every_way("first")
+    reader = next(token["secret"] for token in cluster.tokens if token["role"] == "read")
+    for node in (1, 2, 3):
+        flags = [f"--endpoint=http://127.0.0.{node}:{cluster.port}", f"--token={reader}"]
+        cluster.run("query", *flags, "ASK { GRAPH <urn:old:first-graph> { ?s ?p ?o } }")
+        if not cluster.spawn("update", *flags, "CLEAR ALL").wait():
+            raise AssertionError("a reader has written")
+    (cluster.packed / "audit.jsonl").write_text(cluster.run("audit", "--json"))
+    cluster.manage("down")
+
+
+def star_files(cluster: Cluster) -> None:
+    """Has enough shards for star files, which format 17 writes by default."""
+    cluster.found(3, "shards=32", "flush_interval=1s")
+    cluster.write_in_every_way("first")
+    cluster.load(samples("starred", 3000))
+    wait_until("star files are written", lambda: len(list(cluster.dir.glob("node-*/shards/*/*.stars"))) >= 96)
+    cluster.manage("down")
+
+
 # A case's position gives its port, so new ones go at the end.
 CASES = {
     case.__name__: case
@@ -421,6 +445,8 @@ CASES = {
         moving,
         splitting,
         tags_bands_purge,
+        audited,
+        star_files,
     ]
 }
 

@@ -21,8 +21,9 @@ impl Format {
     pub const V15: Self = Self(15);
     pub const V16: Self = Self(16);
     pub const V17: Self = Self(17);
+    pub const V18: Self = Self(18);
     /// The latest that this build knows, in which it founds a cluster.
-    pub const NEWEST: Self = Self::V17;
+    pub const NEWEST: Self = Self::V18;
 
     /// In an earlier format the nodes only hold their data and wait for `hexad cluster upgrade`. The commit log takes no
     /// other record, no request reaches the data, and no node of an earlier build is let in. So code that serves a

@@ -49,11 +49,13 @@ fn a_tag_a_prefix_and_a_tokens_limit_outlast_the_upgrade() {
 
 #[test]
 fn a_backup_by_files_is_restored_with_its_prefix_and_tokens() {
-    let old = OldFolder::at_a_free_port(ARCHIVE);
-    let (builder, token) = Cluster::builder().set("shards", "3").asking_for_tokens();
-    let mut cluster = builder.start();
-    cluster.token = Some(token);
-    run(&cluster, &["restore", old.unpacked.path().join("backup").to_str().unwrap()]);
-    old.contents.check(&cluster);
-    check_limited_token(&old, &cluster);
+    for archive in [ARCHIVE, "format-17/tags_bands_purge"] {
+        let old = OldFolder::at_a_free_port(archive);
+        let (builder, token) = Cluster::builder().set("shards", "3").asking_for_tokens();
+        let mut cluster = builder.start();
+        cluster.token = Some(token);
+        run(&cluster, &["restore", old.unpacked.path().join("backup").to_str().unwrap()]);
+        old.contents.check(&cluster);
+        check_limited_token(&old, &cluster);
+    }
 }

@@ -5,6 +5,7 @@
 
 mod access;
 mod archive;
+mod audit;
 mod contents;
 mod first_start;
 mod layout;
@@ -66,6 +67,12 @@ folders! {
     hubs_tokens_keys_16: "format-16/hubs_tokens_keys",
     recovered_16: "format-16/recovered",
     tags_bands_purge_16: "format-16/tags_bands_purge",
+    killed_17: "format-17/killed",
+    open_load_17: "format-17/open_load",
+    hubs_tokens_keys_17: "format-17/hubs_tokens_keys",
+    recovered_17: "format-17/recovered",
+    tags_bands_purge_17: "format-17/tags_bands_purge",
+    star_files_17: "format-17/star_files",
 }
 
 #[test]
@@ -218,7 +225,8 @@ fn undo_recovery(mut old: OldFolder) {
 
 #[test]
 fn old_backups_are_restored() {
-    for version in ["04a5ad8", "3cbfda1", "bca937f", "format-13", "format-14", "format-15", "format-16"] {
+    let formats = (13..Format::NEWEST.0).map(|format| format!("format-{format}"));
+    for version in ["04a5ad8", "3cbfda1", "bca937f"].map(String::from).into_iter().chain(formats) {
         let (unpacked, cluster) =
             (unpack(&format!("{version}/backup")), Cluster::builder().set("shards", "3").start());
         run(&cluster, &["restore", unpacked.path().join("backup").to_str().unwrap()]);
