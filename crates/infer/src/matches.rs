@@ -209,15 +209,21 @@ impl<'a> Writer<'a> {
         }
         let (graph, [step_from, step_to]) = (self.graph.take(), Repetition::ends().map(TermPattern::from));
         let step = &self.along(&step_from, way, &step_to)?;
-        self.graph = graph;
         let zero_steps = times == Times::ZeroOrMore;
-        let paths = Repetition { subject: from, object: to, step, zero_steps, many_steps: true }.to_pattern();
-        let mut arms = vec![self.in_graph(paths)];
         // The edge of a restriction, in the leg beside this one, may end at a class that the graph does not mention.
-        if zero_steps && !self.has_axioms && !self.ontology.restricted.is_empty() {
-            arms.extend([self.same_class(from, to)?, self.leg(from, way, Times::OneOrMore, to)?]);
-        }
-        Ok(union(arms))
+        let may_meet_class = zero_steps && !self.has_axioms && !self.ontology.restricted.is_empty();
+        let classes = may_meet_class.then(|| self.nodes_of_axioms(&Repetition::node().into())).transpose()?;
+        self.graph = graph;
+        let paths = Repetition {
+            subject: from,
+            object: to,
+            step,
+            zero_steps,
+            many_steps: true,
+            further_nodes: classes.as_ref(),
+            is_joined: zero_steps,
+        };
+        Ok(self.in_graph(paths.to_pattern()))
     }
 
     pub fn of_type(&mut self, subject: &TermPattern, class: &TermPattern) -> Result<GraphPattern> {

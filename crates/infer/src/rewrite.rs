@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::mem::{replace, take};
 
 use hexad_model::{AllowedGraphs, Result};
-use hexad_sparql::{Repetition, Reserve, name_axiom_graphs, operands_mut};
+use hexad_sparql::{Repetition, Reserve, has_zero_steps, name_axiom_graphs, operands_mut};
 use oxrdf::{NamedNode, Variable};
 use spargebra::algebra::{
     AggregateExpression, Expression, GraphPattern, OrderExpression, PropertyPathExpression as Path,
@@ -221,74 +221,47 @@ impl Walk<'_> {
                 GraphPattern::Filter { expr: Expression::Not(Box::new(is_excluded)), inner }
             }
             Path::ZeroOrMore(inner) | Path::OneOrMore(inner) | Path::ZeroOrOne(inner) => {
-                let (zero_steps, many_steps) =
-                    (!matches!(path, Path::OneOrMore(_)), !matches!(path, Path::ZeroOrOne(_)));
-                let paths = self.repeated([subject, object], inner, zero_steps, many_steps)?;
-                match (subject, object) {
-                    (TermPattern::Variable(from), TermPattern::Variable(to))
-                        if zero_steps && self.has_new_nodes(subject) =>
-                    {
-                        // Those leave only from the stored nodes.
-                        let longer = match many_steps {
-                            true => self.repeated([subject, object], inner, false, true)?,
-                            false => self.path(subject, inner, object)?,
-                        };
-                        self.with_new_nodes(union(vec![paths, longer]), from, to)?
-                    }
-                    _ => paths,
-                }
+                let [from, to] = Repetition::ends().map(TermPattern::from);
+                let was_counted = replace(&mut self.is_counted, false);
+                let step = &self.path(&from, inner, &to)?;
+                self.is_counted = was_counted;
+                let are_variables = [subject, object].iter().all(|it| matches!(it, TermPattern::Variable(_)));
+                let new_nodes = if are_variables && has_zero_steps(path) { self.new_nodes()? } else { None };
+                let paths = Repetition {
+                    subject,
+                    object,
+                    step,
+                    zero_steps: !matches!(path, Path::OneOrMore(_)),
+                    many_steps: !matches!(path, Path::ZeroOrOne(_)),
+                    further_nodes: new_nodes.as_ref(),
+                    is_joined: false,
+                };
+                paths.to_pattern()
             }
         })
     }
 
-    fn repeated(
-        &mut self,
-        [subject, object]: [&TermPattern; 2],
-        step: &Path,
-        zero_steps: bool,
-        many_steps: bool,
-    ) -> Result<GraphPattern> {
-        let ([from, to], was_counted) =
-            (Repetition::ends().map(TermPattern::from), replace(&mut self.is_counted, false));
-        let step = &self.path(&from, step, &to)?;
-        self.is_counted = was_counted;
-        Ok(Repetition { subject, object, step, zero_steps, many_steps }.to_pattern())
-    }
-
-    fn has_new_nodes(&self, variable: &TermPattern) -> bool {
-        let has_none = self.writer.is_only_stated(variable) && self.writer.ontology.restricted.is_empty();
-        !(self.writer.has_axioms || has_none)
-    }
-
     /// In no steps, a path leads from each node of the graph to itself. A class may be one only by an inferred type, or
     /// by the edge of a restriction.
-    fn with_new_nodes(
-        &mut self,
-        paths: GraphPattern,
-        from: &Variable,
-        to: &Variable,
-    ) -> Result<GraphPattern> {
-        let class = TermPattern::from(from.clone());
-        let Ontology { classes, properties, restricted } = self.writer.ontology;
-        let uppers =
-            classes.0.items().iter().filter(|class| classes.0.directly_below(class).next().is_some());
-        let uppers = BTreeSet::from_iter(uppers.chain(properties.domains.iter().map(|(domain, _)| domain)));
-        let list = match from == to {
-            true => self.writer.values([from], uppers.into_iter().map(|it| [it]))?,
-            false => self.writer.values([from, to], uppers.into_iter().map(|it| [it, it]))?,
-        };
-        let member = self.writer.fresh().into();
-        let mut arms = vec![paths, join([list, self.writer.of_type(&member, &class)?])];
-        if !restricted.is_empty() {
-            let ends = self.writer.ends_of_edges(&class)?;
-            let (variable, expression) = (to.clone(), from.clone().into());
-            arms.push(if from == to {
-                ends
-            } else {
-                GraphPattern::Extend { inner: ends.into(), variable, expression }
-            });
+    fn new_nodes(&mut self) -> Result<Option<GraphPattern>> {
+        if self.writer.has_axioms {
+            return Ok(None);
         }
-        Ok(distinct(union(arms), [class, to.clone().into()]))
+        let class = TermPattern::from(Repetition::node());
+        let Ontology { classes, properties, restricted } = self.writer.ontology;
+        let mut arms = Vec::new();
+        if !self.writer.is_only_stated(&class) {
+            let uppers =
+                classes.0.items().iter().filter(|class| classes.0.directly_below(class).next().is_some());
+            let uppers = BTreeSet::from_iter(uppers.chain(properties.domains.iter().map(|(domain, _)| domain)));
+            let list = self.writer.values([&Repetition::node()], uppers.into_iter().map(|it| [it]))?;
+            let member = self.writer.fresh().into();
+            arms.push(join([list, self.writer.of_type(&member, &class)?]));
+        }
+        if !restricted.is_empty() {
+            arms.push(self.writer.ends_of_edges(&class)?);
+        }
+        Ok((!arms.is_empty()).then(|| union(arms)))
     }
 
     fn stated_classes(&mut self) -> Result<Option<GraphPattern>> {

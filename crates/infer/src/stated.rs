@@ -7,7 +7,7 @@ use oxrdf::{NamedNodeRef, Variable};
 use spargebra::algebra::{Expression, Function, GraphPattern};
 use spargebra::term::TermPattern;
 
-use crate::algebra::{join, nothing, union, where_name};
+use crate::algebra::{join, union, where_name};
 use crate::matches::Writer;
 use crate::vocabulary::*;
 
@@ -69,6 +69,7 @@ impl Writer<'_> {
         Ok(union(arms))
     }
 
+    /// With `zero_steps`, the caller joins it with a triple that has one of its ends.
     fn repeated(
         &mut self,
         [subject, object]: [&TermPattern; 2],
@@ -79,7 +80,16 @@ impl Writer<'_> {
         let (graph, [from, to]) = (self.graph.take(), Repetition::ends().map(TermPattern::from));
         let step = &self.step(&from, steps, among, &to)?;
         self.graph = graph;
-        Ok(self.in_graph(Repetition { subject, object, step, zero_steps, many_steps: true }.to_pattern()))
+        let paths = Repetition {
+            subject,
+            object,
+            step,
+            zero_steps,
+            many_steps: true,
+            further_nodes: None,
+            is_joined: zero_steps,
+        };
+        Ok(self.in_graph(paths.to_pattern()))
     }
 
     /// The classes of which one is below a restriction on the `property`, and the other above its filler. That follows from
@@ -107,14 +117,13 @@ impl Writer<'_> {
         Ok(self.in_graph(edges))
     }
 
-    /// Leads from each node of the axioms' graphs to itself.
-    pub fn same_class(&mut self, subject: &TermPattern, object: &TermPattern) -> Result<GraphPattern> {
-        let same = self.in_axioms(|writer| {
-            let [from, to] = Repetition::ends().map(TermPattern::from);
-            let step = &join([nothing(), writer.stored(&from, SUB_CLASS_OF.into_owned(), &to)?]);
-            Ok(Repetition { subject, object, step, zero_steps: true, many_steps: false }.to_pattern())
-        })?;
-        Ok(self.in_graph(same))
+    pub fn nodes_of_axioms(&mut self, node: &TermPattern) -> Result<GraphPattern> {
+        let predicate = self.fresh();
+        let other = TermPattern::from(self.fresh());
+        self.in_axioms(|writer| {
+            let as_subject = writer.stored(node, predicate.clone(), &other)?;
+            Ok(union(vec![as_subject, writer.stored(&other, predicate, node)?]))
+        })
     }
 
     /// The classes that have an edge by any restriction, in either direction.

@@ -60,7 +60,7 @@ fn has_other_use(select: &Select, constant: usize, may_be_object: bool) -> bool 
             Kind::Closure(closure) => {
                 is_used =
                     closure.subject == slot || closure.object == slot || closure.graph == Graph::Named(slot);
-                unvisited.push(&closure.step);
+                unvisited.extend(closure.parts());
             }
             Kind::Service(service) => is_used = service.endpoint == slot,
             Kind::Union(arms) => unvisited.extend(arms),

@@ -83,7 +83,7 @@ impl<'a> Describer<'a> {
             Kind::Values { rows, .. } => ("values", json!({ "rows": rows.len() }), Vec::new()),
             Kind::Closure(closure) => {
                 let ends = [closure.subject, closure.object].map(|end| self.program.slot_text(end));
-                ("closure", json!({ "ends": ends }), vec![&closure.step])
+                ("closure", json!({ "ends": ends }), closure.parts().collect())
             }
             Kind::Service(service) => {
                 let endpoint = self.program.slot_text(service.endpoint);

@@ -53,7 +53,7 @@ impl Program {
                 }
                 Kind::Closure(closure) => {
                     add(closure.graph);
-                    unvisited.push(&closure.step);
+                    unvisited.extend(closure.parts());
                 }
                 Kind::EachGraph { name, inner } => {
                     add(Graph::Named(*name));

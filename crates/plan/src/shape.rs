@@ -39,7 +39,7 @@ impl Program {
                 Kind::Values { rows, .. } => rows.len().checked_ilog2().hash(&mut hasher),
                 Kind::Closure(closure) => {
                     [closure.subject, closure.object].map(Slot::var).hash(&mut hasher);
-                    unvisited.push(&closure.step);
+                    unvisited.extend(closure.parts());
                 }
                 Kind::Service(_) => {}
                 Kind::Union(branches) => unvisited.extend(branches),

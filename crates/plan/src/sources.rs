@@ -215,7 +215,7 @@ impl Closure {
         let node = Slot::Var(var);
         if self.zero_steps || !self.step.zero_step_ends().is_empty() {
             // A constant leads to itself, even if the store has never seen it.
-            self.subject.var().and(self.object.var())?;
+            self.subject.var().and(self.object.var()).filter(|_| self.further_nodes.is_none())?;
             let (predicate, other, graph) = (Slot::Var(self.from), Slot::Var(self.to), self.graph);
             let triple = |(subject, object)| Source::Triple(Triple { subject, predicate, object, graph });
             return Some([(node, other), (other, node)].map(triple).into());

@@ -168,6 +168,14 @@ pub struct Closure {
     /// A path of no steps between two variables exists only for nodes of the graph. This is set where
     /// something else in the query already ensures that.
     pub ends_are_nodes: bool,
+    /// The values of this variable in this plan are nodes of the graph too, as a class is that is only inferred.
+    pub further_nodes: Option<(Var, Plan)>,
+}
+
+impl Closure {
+    pub fn parts(&self) -> impl Iterator<Item = &Plan> {
+        [&self.step].into_iter().chain(self.further_nodes.iter().map(|(_, plan)| plan))
+    }
 }
 
 /// A pattern that another endpoint evaluates.
@@ -364,7 +372,7 @@ impl Kind {
         match self {
             Self::Values { .. } | Self::Service(_) => 0,
             Self::Group(Group { members: plans, .. }) | Self::Union(plans) => deepest(plans),
-            Self::Closure(closure) => measure(&closure.step),
+            Self::Closure(closure) => closure.parts().map(&measure).max().unwrap_or(0),
             Self::Optional { left, right, condition } => {
                 measure(left).max(measure(right)).max(condition.as_ref().map_or(0, tests))
             }

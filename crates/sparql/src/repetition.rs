@@ -10,6 +10,10 @@ use spargebra::term::TermPattern;
 
 /// They are [hidden](crate::is_hidden), so no request has them.
 const ENDS: [&str; 2] = ["step-from", "step-to"];
+/// Among the subquery's variables, it says that the step is in a `UNION` with the further nodes.
+const NODE: &str = "step-node";
+/// Among the subquery's variables, it stands for [`Repetition::is_joined`].
+const JOINED: &str = "step-joined";
 
 pub struct Repetition<'a> {
     pub subject: &'a TermPattern,
@@ -18,11 +22,19 @@ pub struct Repetition<'a> {
     pub step: &'a GraphPattern,
     pub zero_steps: bool,
     pub many_steps: bool,
+    /// It binds [`Self::node`] to terms that count as nodes of the graph, even if no stored triple has them.
+    pub further_nodes: Option<&'a GraphPattern>,
+    /// Whether it is joined with a pattern that binds one of its ends, and only to nodes. Then none needs to be checked.
+    pub is_joined: bool,
 }
 
 impl<'a> Repetition<'a> {
     pub fn ends() -> [Variable; 2] {
         ENDS.map(Variable::new_unchecked)
+    }
+
+    pub fn node() -> Variable {
+        Variable::new_unchecked(NODE)
     }
 
     pub fn to_pattern(&self) -> GraphPattern {
@@ -33,11 +45,16 @@ impl<'a> Repetition<'a> {
         };
         let (subject, object) = (self.subject.clone(), self.object.clone());
         let path = repeat(Box::new(rdf::NIL.into_owned().into()));
-        let step =
-            GraphPattern::Project { inner: Box::new(self.step.clone()), variables: Self::ends().into() };
+        let mut inner = Box::new(self.step.clone());
+        let mut variables = Vec::from(Self::ends());
+        if let Some(nodes) = self.further_nodes {
+            inner = Box::new(GraphPattern::Union { left: inner, right: Box::new(nodes.clone()) });
+            variables.push(Self::node());
+        }
+        variables.extend(self.is_joined.then(|| Variable::new_unchecked(JOINED)));
         GraphPattern::Minus {
             left: Box::new(GraphPattern::Path { subject, path, object }),
-            right: Box::new(step),
+            right: Box::new(GraphPattern::Project { inner, variables }),
         }
     }
 
@@ -48,14 +65,19 @@ impl<'a> Repetition<'a> {
         else {
             return None;
         };
-        let (zero_steps, many_steps) =
-            (!matches!(path, Path::OneOrMore(_)), !matches!(path, Path::ZeroOrOne(_)));
-        variables.iter().map(Variable::as_str).eq(ENDS).then_some(Self {
+        let has = |name: &str| variables.iter().any(|it| it.as_str() == name);
+        let (step, further_nodes) = match &**inner {
+            GraphPattern::Union { left, right } if has(NODE) => (&**left, Some(&**right)),
+            step => (step, None),
+        };
+        ENDS.into_iter().all(has).then(|| Self {
             subject,
             object,
-            step: inner,
-            zero_steps,
-            many_steps,
+            step,
+            zero_steps: !matches!(path, Path::OneOrMore(_)),
+            many_steps: !matches!(path, Path::ZeroOrOne(_)),
+            further_nodes,
+            is_joined: has(JOINED),
         })
     }
 }

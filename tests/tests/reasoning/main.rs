@@ -197,6 +197,28 @@ fn restrictions_and_hierarchies_come_from_the_graphs_of_the_other_axioms() {
     assert_eq!(ask(&cluster, "", "SELECT * { ?s :in :Body }"), [":s4"]);
 }
 
+#[test]
+fn a_class_that_no_fact_names_is_a_node_of_the_graph_and_an_unknown_term_is_none() {
+    let samples = String::from_iter((0..300).map(|n| format!(":s{n} a :Plasma . ")));
+    let cluster = holding(&format!(
+        "{samples} GRAPH :onto {{ :Plasma rdfs:subClassOf :Specimen . :in owl:propertyChainAxiom (:in :partOf) .
+                                 :Alveolus rdfs:subClassOf [ owl:onProperty :in; owl:someValuesFrom :Lung ] }}"
+    ));
+    let rows = |pattern: &str| ask(&cluster, "infer=relations&axioms=urn:onto", &format!("SELECT ?o {{ {pattern} }}"));
+    assert_eq!(rows("VALUES ?s { :Alveolus } OPTIONAL { ?s :in+ ?o }"), [":Lung"]);
+    assert_eq!(rows("VALUES ?s { :Specimen } ?o (a|rdfs:subClassOf)+ ?s").len(), 300);
+    assert_eq!(rows("VALUES ?s { :unknown :Lung :Specimen } ?s (:a|:b*)+ ?o"), [":Lung", ":Specimen"]);
+}
+
+#[test]
+fn add_stores_what_follows_in_the_graph_itself_and_from_an_empty_one() {
+    let cluster = holding(&format!("GRAPH :onto {{ {BIOBANK} }} GRAPH :samples {{ :s a :Plasma }}"));
+    send(&cluster, "update", "infer=true&axioms=urn:onto", "ADD :samples TO :samples").ok();
+    assert_eq!(ask(&cluster, "", "SELECT * { GRAPH :samples { :s a ?c } }"), [":Plasma", ":Specimen"]);
+    send(&cluster, "update", "infer=relations&axioms=urn:onto", "ADD DEFAULT TO :edges").ok();
+    assert_eq!(ask(&cluster, "", "SELECT * { GRAPH :edges { :Lung :partOf ?o } }"), [":Airway"]);
+}
+
 /// Enough classes below `:Top` for a node to keep them across snapshots.
 fn many_classes(count: usize) -> String {
     String::from_iter((1..count).map(|n| format!(":C{n} rdfs:subClassOf :C{} . ", (n - 1) / 8)))

@@ -179,6 +179,73 @@ impl Generator {
     }
 }
 
+/// Walks from origins that only the axioms name, or nothing at all.
+impl Generator {
+    /// Properties that follow from themselves, and restrictions on them, for classes that no fact has.
+    fn recursions(&mut self) -> (Vec<Axiom>, Graph) {
+        let mut axioms = Vec::new();
+        let mut restrictions = Graph::new();
+        for number in 0..4 {
+            let rank = 1 + self.below(RANKS - 1);
+            let own = self.of_rank(rank);
+            let lower_rank = self.below(rank);
+            let link = self.of_rank(lower_rank);
+            let mut links = vec![(own.clone(), false), (link.clone(), false)];
+            links.rotate_left(self.below(2));
+            axioms.push(Axiom::Chain(links, own.clone()));
+            axioms.extend((self.below(2) == 0).then(|| Axiom::Transitive(own.clone())));
+            axioms.push(Axiom::SubClass(self.class(), self.unnamed_class()));
+            for (part, property) in [own, link].iter().enumerate() {
+                let restriction = &format!("_:recursion{number}x{part}");
+                restrictions.extend([
+                    triple(&self.origin_class(), SUB_CLASS, restriction),
+                    triple(restriction, "owl:onProperty", property),
+                    triple(restriction, "owl:someValuesFrom", &self.origin_class()),
+                ]);
+            }
+        }
+        (axioms, restrictions)
+    }
+
+    fn unnamed_class(&mut self) -> String {
+        format!(":U{}", self.below(4))
+    }
+
+    fn origin_class(&mut self) -> String {
+        if self.below(4) == 0 { self.class() } else { self.unnamed_class() }
+    }
+
+    fn origin(&mut self) -> String {
+        match self.below(6) {
+            0 => ":unknown".into(),
+            1 => self.node(),
+            _ => self.origin_class(),
+        }
+    }
+
+    fn walk(&mut self) -> String {
+        let path = match self.below(4) {
+            0 => self.property(),
+            1 => self.path(3),
+            _ => format!("({}){}", self.path(2), ["*", "+", "?"][self.below(3)]),
+        };
+        let walk = format!("{} {path} {}", ["?a", "?b"][self.below(2)], ["?a", "?b", "?c"][self.below(3)]);
+        let origins = format!("VALUES ?a {{ {} {} {} }}", self.origin(), self.origin(), self.origin());
+        let group = match self.below(8) {
+            0..2 => format!("{origins} {walk}"),
+            2..4 => format!("{origins} OPTIONAL {{ {walk} }}"),
+            4 => format!("{origins} FILTER EXISTS {{ {walk} }}"),
+            5 => format!("{walk} FILTER(?a = {})", self.origin()),
+            6 => format!("GRAPH :axioms {{ ?a {SUB_CLASS} [] }} {walk}"),
+            _ => format!("{} {} ?a . {walk}", self.origin(), self.path(1)),
+        };
+        match self.below(4) {
+            0 => format!("SELECT * {{ GRAPH {} {{ {group} }} }}", ["?g", ":g"][self.below(2)]),
+            _ => format!("SELECT * {{ {group} }}"),
+        }
+    }
+}
+
 fn replace_contents(cluster: &Cluster, [default, axioms, other]: &[Graph; 3]) {
     let text = |graph: &Graph| String::from_iter(graph.iter().map(|triple| triple.join(" ") + " .\n"));
     let [default, axioms, other] = [default, axioms, other].map(text);
@@ -188,7 +255,13 @@ fn replace_contents(cluster: &Cluster, [default, axioms, other]: &[Graph; 3]) {
     );
 }
 
-fn check(seed: u64, inferring: &Cluster, reference: &Cluster) {
+#[derive(Clone, Copy, PartialEq)]
+enum Draw {
+    Anything,
+    Walks,
+}
+
+fn check(seed: u64, draw: Draw, inferring: &Cluster, reference: &Cluster) {
     // One in four has enough classes to be asked which of them are in use.
     let mut generator = Generator {
         random: StdRng::seed_from_u64(seed),
@@ -198,8 +271,16 @@ fn check(seed: u64, inferring: &Cluster, reference: &Cluster) {
     let mut axioms = Vec::from_iter((0..3 + generator.below(24)).map(|_| generator.axiom()));
     axioms
         .extend((9..generator.classes).map(|class| Axiom::SubClass(format!(":C{class}"), generator.class())));
-    let [reads_relations, is_apart, is_union] = [2, 3, 5].map(|odds| generator.below(odds) == 0);
+    let [mut reads_relations, mut is_apart, is_union] = [2, 3, 5].map(|odds| generator.below(odds) == 0);
     let mut graphs = ["d", "a", "g"].map(|name| generator.facts(name));
+    if draw == Draw::Walks {
+        reads_relations |= generator.below(2) == 0;
+        is_apart |= generator.below(4) > 0;
+        let (recursions, restrictions) = generator.recursions();
+        axioms.truncate(6);
+        axioms.extend(recursions);
+        graphs[usize::from(is_apart)].extend(restrictions);
+    }
     graphs[usize::from(is_apart)]
         .extend(axioms.iter().enumerate().flat_map(|(number, axiom)| axiom.triples(number)));
     replace_contents(inferring, &graphs);
@@ -218,10 +299,11 @@ fn check(seed: u64, inferring: &Cluster, reference: &Cluster) {
     let parameters = format!(
         "infer={}&union-default-graph={is_union}{}",
         if reads_relations { "relations" } else { "true" },
-        if is_apart { "&axioms=urn:axioms" } else { "" }
+        if is_apart { "&axioms=urn:axioms" } else { "&axioms=default" }
     );
     let all = ["SELECT * { ?s ?p ?o }", "SELECT * { GRAPH ?g { ?s ?p ?o } }"].map(str::to_owned);
-    for query in all.into_iter().chain((0..QUERIES).map(|_| generator.query())) {
+    let drawn = (0..QUERIES).map(|_| if draw == Draw::Walks { generator.walk() } else { generator.query() });
+    for query in all.into_iter().chain(drawn) {
         let (given, expected) = (ask(inferring, &parameters, &query), ask(reference, "", &query));
         let surplus = |a: &[String], b: &[String]| {
             let count = |rows: &[String], row| {
@@ -238,23 +320,34 @@ fn check(seed: u64, inferring: &Cluster, reference: &Cluster) {
     }
 }
 
-fn check_seeds(inferring: &Cluster, first: u64) {
+fn check_seeds(inferring: &Cluster, draw: Draw, first: u64) {
     let seeds = std::env::var("HEXAD_ONTOLOGIES").unwrap_or_else(|_| "0..16".into());
     let (from, to) = seeds.split_once("..").expect("HEXAD_ONTOLOGIES is FROM..TO");
     let reference = Cluster::start(1);
     (from.parse::<u64>().unwrap()..to.parse().unwrap())
-        .for_each(|seed| check(first + seed, inferring, &reference));
+        .for_each(|seed| check(first + seed, draw, inferring, &reference));
+}
+
+fn scrambling() -> Cluster {
+    Cluster::builder().nodes(3).flag("--shards=4").set("scramble_plans", "true").start()
 }
 
 #[test]
 fn queries_give_what_a_store_with_the_closure_gives() {
-    check_seeds(&Cluster::start(1), 0);
+    check_seeds(&Cluster::start(1), Draw::Anything, 0);
 }
 
 #[test]
 fn so_they_do_among_shards_and_by_any_plan() {
-    check_seeds(
-        &Cluster::builder().nodes(3).flag("--shards=4").set("scramble_plans", "true").start(),
-        1_000_000,
-    );
+    check_seeds(&scrambling(), Draw::Anything, 1_000_000);
+}
+
+#[test]
+fn so_do_walks_from_classes_that_no_fact_names() {
+    check_seeds(&Cluster::start(1), Draw::Walks, 2_000_000);
+}
+
+#[test]
+fn so_do_those_walks_among_shards_and_by_any_plan() {
+    check_seeds(&scrambling(), Draw::Walks, 3_000_000);
 }

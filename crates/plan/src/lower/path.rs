@@ -43,6 +43,7 @@ impl Lowering {
                     to,
                     zero_steps: !matches!(path, Path::OneOrMore(_)),
                     ends_are_nodes: false,
+                    further_nodes: None,
                     many_steps: !matches!(path, Path::ZeroOrOne(_)),
                 })))
             }
@@ -55,6 +56,12 @@ impl Lowering {
         let outer =
             std::mem::replace(&mut self.scope, Repetition::ends().into_iter().zip([from, to]).collect());
         let step = self.pattern(path.step)?;
+        let mut further_nodes = None;
+        if let Some(nodes) = path.further_nodes {
+            let node = self.fresh();
+            self.scope = [(Repetition::node(), node)].into_iter().collect();
+            further_nodes = Some((node, self.pattern(nodes)?));
+        }
         self.scope = outer;
         Ok(Plan::new(Kind::Closure(Box::new(Closure {
             subject,
@@ -64,7 +71,8 @@ impl Lowering {
             from,
             to,
             zero_steps: path.zero_steps,
-            ends_are_nodes: false,
+            ends_are_nodes: path.is_joined,
+            further_nodes,
             many_steps: path.many_steps,
         }))))
     }
@@ -84,6 +92,7 @@ impl Lowering {
             zero_steps: true,
             // One that is not has no triples to give.
             ends_are_nodes: true,
+            further_nodes: None,
             many_steps: true,
         }))))
     }

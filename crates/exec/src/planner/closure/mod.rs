@@ -163,7 +163,7 @@ impl Planner<'_> {
         solutions.project(&RequiredProperties::set_of(ends))
     }
 
-    /// The values of `var` that are a subject or an object in the graph: of the seed's, or else all.
+    /// The values of `var` that are a subject or an object in the graph, or a further node of it: of the seed's, or else all.
     async fn graph_nodes(&mut self, seed: Fragment, var: Var, closure: &Closure) -> Result<Fragment> {
         let (node, required) = (Slot::Var(var), RequiredProperties::set_of(VarSet::of(var)));
         let (predicate, other) = (Slot::Var(self.fresh_var()), Slot::Var(self.fresh_var()));
@@ -171,6 +171,11 @@ impl Planner<'_> {
         for (subject, object) in [(node, other), (other, node)] {
             let triple = Triple { subject, predicate, object, graph: closure.graph };
             fragments.push(self.match_triple(seed.clone(), &triple, Side::Subject, &required).await?);
+        }
+        if let Some((node, nodes)) = &closure.further_nodes {
+            let seed = if seed.vars.contains(var) { seed.rename(var, *node) } else { seed };
+            let required = RequiredProperties::set_of(VarSet::of(*node));
+            fragments.push(self.join(seed, nodes, &required).await?.project(&required).rename(*node, var));
         }
         Ok(Fragment::union(fragments))
     }
