@@ -42,18 +42,26 @@ pub static PROPERTIES: LazyLock<Arc<Query>> = LazyLock::new(|| {
 pub static RESTRICTED: LazyLock<Arc<Query>> =
     LazyLock::new(|| parse("SELECT DISTINCT ?p { [] owl:onProperty ?p }"));
 
-/// The kinds of axioms that there are.
-pub static KINDS: LazyLock<Arc<Query>> = LazyLock::new(|| any_axiom("?kind", ""));
+/// The kind of one axiom, if there is any.
+pub static ANY_KIND: LazyLock<Arc<Query>> = LazyLock::new(|| any_axiom("?kind", "", "LIMIT 1"));
 
-/// The named graphs that have any axiom.
-pub static GRAPHS: LazyLock<Arc<Query>> = LazyLock::new(|| any_axiom("?g", "GRAPH ?g"));
+/// The first named graphs that have any axiom.
+pub fn graphs(limit: Option<usize>) -> Arc<Query> {
+    let limit = limit.map(|count| format!("LIMIT {count}")).unwrap_or_default();
+    any_axiom("DISTINCT ?g", "GRAPH ?g", &format!("ORDER BY ?g {limit}"))
+}
 
-fn any_axiom(column: &str, graph: &str) -> Arc<Query> {
+/// All triples that [`ANY_KIND`] and [`graphs`] depend on.
+pub fn kinds() -> impl Iterator<Item = Triples> {
+    read(false).filter(|(predicate, _)| ![FIRST, REST].contains(predicate))
+}
+
+fn any_axiom(column: &str, graph: &str, modifiers: &str) -> Arc<Query> {
+    let predicates = String::from_iter(kinds().filter(|it| it.1.is_none()).map(|it| format!("{} ", it.0)));
+    let classes = String::from_iter(kinds().filter_map(|it| it.1).map(|class| format!("{class} ")));
     parse(&format!(
-        "SELECT DISTINCT {column} {{
-           {{ VALUES ?kind {{ rdfs:subClassOf owl:equivalentClass rdfs:subPropertyOf owl:equivalentProperty owl:inverseOf
-                             rdfs:domain rdfs:range owl:propertyChainAxiom }} {graph} {{ [] ?kind [] }} }}
-           UNION {{ VALUES ?kind {{ owl:SymmetricProperty owl:TransitiveProperty }} {graph} {{ [] a ?kind }} }} }}"
+        "SELECT {column} {{ {{ VALUES ?kind {{ {predicates} }} {graph} {{ [] ?kind [] }} }}
+                           UNION {{ VALUES ?kind {{ {classes} }} {graph} {{ [] a ?kind }} }} }} {modifiers}"
     ))
 }
 
@@ -101,6 +109,38 @@ impl Ignored {
             "no rule reads this kind of axiom"
         };
         Self { axiom, why }
+    }
+
+    /// To sort by, without a copy.
+    pub fn order(&self) -> [&str; 3] {
+        self.terms().map(text_of)
+    }
+
+    /// As in N-Triples, but a term whose text has over `chars_max` characters is cut, and ends in `…`.
+    pub fn abridged(&self, chars_max: usize) -> String {
+        let abridged = |term: TermRef<'_>| {
+            let start: String = text_of(term).chars().take(chars_max).collect();
+            match term {
+                TermRef::Literal(it) if it.datatype().as_str().len() > chars_max => format!("{start:?}…"),
+                _ if start.len() < text_of(term).len() => format!("{start:?}…"),
+                _ => term.to_string(),
+            }
+        };
+        self.terms().map(abridged).join(" ")
+    }
+
+    fn terms(&self) -> [TermRef<'_>; 3] {
+        let Triple { subject, predicate, object } = &self.axiom;
+        [subject.as_ref().into(), predicate.as_ref().into(), object.as_ref()]
+    }
+}
+
+/// An IRI, a label or a lexical form.
+fn text_of(term: TermRef<'_>) -> &str {
+    match term {
+        TermRef::NamedNode(it) => it.as_str(),
+        TermRef::BlankNode(it) => it.as_str(),
+        TermRef::Literal(it) => it.value(),
     }
 }
 

@@ -253,7 +253,8 @@ impl Walk<'_> {
         if !self.writer.is_only_stated(&class) {
             let uppers =
                 classes.0.items().iter().filter(|class| classes.0.directly_below(class).next().is_some());
-            let uppers = BTreeSet::from_iter(uppers.chain(properties.domains.iter().map(|(domain, _)| domain)));
+            let uppers =
+                BTreeSet::from_iter(uppers.chain(properties.domains.iter().map(|(domain, _)| domain)));
             let list = self.writer.values([&Repetition::node()], uppers.into_iter().map(|it| [it]))?;
             let member = self.writer.fresh().into();
             arms.push(join([list, self.writer.of_type(&member, &class)?]));

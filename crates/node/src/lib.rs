@@ -48,7 +48,7 @@ pub use hexad_exec::{AnswerSink, Explain, Federation, StagesSoFar, TagCase};
 pub use hexad_store::Change;
 pub use hexad_store::ChangeCounts;
 pub use history::{Changes, ListedCommit, LogFilter, LogPage, RevertRequest, WrittenGraph};
-pub use inference::{Inference, Inferring};
+pub use inference::{Chooser, Inference, Inferring, Remarks};
 pub use late_log::despite_overload;
 pub use lowering::Statement;
 pub use membership::{Bootstrap, Founding, Identity, Recovery, Upgrade, UpgradeConsent, Withdrawn};

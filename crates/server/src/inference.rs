@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hexad_model::{AllowedGraphs, GraphRule, RULES_BYTES_MAX, Result};
-use hexad_node::{Inference, Inferring, Statement};
+use hexad_node::{Chooser, Inference, Inferring, Statement};
 use hexad_plan::RowOrder;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer};
@@ -32,8 +32,12 @@ pub fn take(server: &Server, parameters: &mut Parameters) -> Result<Option<Infer
             ));
         }
     };
-    let axioms = if graphs.is_empty() { server.settings.axiom_graphs.clone() } else { graphs_of(&graphs)? };
-    Ok(Some(Inference { axioms, reads_relations }))
+    let (chooser, axioms) = match &server.settings.axiom_graphs {
+        _ if !graphs.is_empty() => (Chooser::Request, graphs_of(&graphs)?),
+        Some(graphs) => (Chooser::Operator, graphs.clone()),
+        None => (Chooser::Nobody, AllowedGraphs::new(vec![GraphRule::Default])),
+    };
+    Ok(Some(Inference { axioms, reads_relations, chooser, remarks: Arc::default() }))
 }
 
 fn graphs_of(rules: &[String]) -> Result<AllowedGraphs> {
@@ -47,14 +51,10 @@ fn graphs_of(rules: &[String]) -> Result<AllowedGraphs> {
     Ok(graphs)
 }
 
-pub fn default_graph() -> AllowedGraphs {
-    AllowedGraphs::new(vec![GraphRule::Default])
-}
-
-/// Reads the setting `http.axiom_graphs`.
-pub fn setting<'de, D: Deserializer<'de>>(deserializer: D) -> Result<AllowedGraphs, D::Error> {
+/// Reads the setting `http.axiom_graphs`. An empty list chooses nothing.
+pub fn setting<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<AllowedGraphs>, D::Error> {
     let rules = Vec::<String>::deserialize(deserializer)?;
-    if rules.is_empty() { Ok(default_graph()) } else { graphs_of(&rules).map_err(D::Error::custom) }
+    (!rules.is_empty()).then(|| graphs_of(&rules).map_err(D::Error::custom)).transpose()
 }
 
 pub fn statement(query: Query, order: RowOrder, inference: Inference) -> Parsed {
@@ -64,7 +64,7 @@ pub fn statement(query: Query, order: RowOrder, inference: Inference) -> Parsed 
 
 /// What an idempotency key stands for, beside the update. It is empty if nothing is inferred.
 pub fn fingerprint(inference: Option<&Inference>) -> String {
-    let Some(Inference { axioms, reads_relations }) = inference else { return String::new() };
+    let Some(Inference { axioms, reads_relations, .. }) = inference else { return String::new() };
     let graphs = String::from_iter(axioms.rules().into_iter().flatten().map(|rule| format!(" {rule}")));
     format!(" with infer={} and axioms{graphs}", if *reads_relations { "relations" } else { "true" })
 }

@@ -114,6 +114,7 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
                 let kind = if allow_loss { "update with allow-loss" } else { "update" };
                 let kind = kind.to_owned() + &inference::fingerprint(inference.as_ref());
                 let key = key.for_request(&[&kind, &graphs, &text].map(String::as_bytes));
+                let remarks = inference.as_ref().map(|it| it.remarks.clone());
                 let write = async |key: PendingKey| {
                     if text.len() > EARLY_TEXT_BYTES_MAX {
                         key.get().await;
@@ -145,7 +146,9 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
                     let Updated { commit, counts, .. } = server.node.update_with_key(request, key).await?;
                     Ok(Written { commit, was_graph_absent: false, counts, unmapped_keys })
                 };
-                Ok(contend_once_early(&server, key, write).await?.into_response())
+                let written = contend_once_early(&server, key, write).await?;
+                let warning = remarks.and_then(|it| it.warning()).map(|text| [(answer::WARNING, text)]);
+                Ok((warning, written).into_response())
             };
             Ok(Box::pin(answer::write(server, &job, work)).await)
         }

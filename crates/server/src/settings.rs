@@ -20,8 +20,9 @@ pub struct Settings {
     /// Whether a query's default graph is the union of all graphs.
     pub union_default_graph: bool,
     /// Where `infer` takes its axioms from, for requests without `axioms=`. Each is written as for a token.
+    /// Without it they come from the default graph, and such a request is refused while another graph has any.
     #[serde(deserialize_with = "inference::setting")]
-    pub axiom_graphs: AllowedGraphs,
+    pub axiom_graphs: Option<AllowedGraphs>,
     /// For requests without `timeout=`.
     #[serde(with = "humantime_serde")]
     pub timeout: Duration,
@@ -132,7 +133,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             union_default_graph: false,
-            axiom_graphs: inference::default_graph(),
+            axiom_graphs: None,
             timeout: Duration::from_secs(60),
             slow_query: Duration::from_secs(1),
             audit_keep: None,

@@ -1,5 +1,6 @@
 //! `infer=true` and `infer=relations`.
 
+mod choice;
 mod closure;
 mod random;
 
@@ -85,7 +86,7 @@ fn a_biobank_finds_specimens_of_any_kind_from_any_part_of_an_organ() {
     assert_eq!(printed.lines().count(), 4, "{printed}");
     let specimens = format!("{PREFIXES} SELECT * {{ ?s a :Specimen }}");
     assert_eq!(run(&cluster, &["query", "--infer", &specimens]), "?s\n<urn:s2>\n");
-    assert_eq!(run(&cluster, &["query", "--infer", "--axioms", "urn:other", &specimens]), "?s\n");
+    assert_eq!(run(&cluster, &["query", "--infer", "--axioms", "default", &specimens]), "?s\n<urn:s2>\n");
 }
 
 #[test]
@@ -177,19 +178,8 @@ fn restrictions_and_hierarchies_come_from_the_graphs_of_the_other_axioms() {
     assert_eq!(ask(&cluster, &united, "SELECT * { ?s rdfs:subClassOf :M }"), [":Mine"]);
     assert_eq!(not_honoured(&cluster, chosen)["unread_graphs"], serde_json::json!(["urn:own"]));
 
-    // Without `axioms` none of it applies, and the client is told.
     let wholes = "SELECT * { GRAPH :onto { :Alveolus :partOf ?o } }";
-    assert_eq!(ask(&cluster, "infer=relations", wholes), [""; 0]);
-    assert_eq!(
-        not_honoured(&cluster, "infer=relations")["unread_graphs"],
-        serde_json::json!(["urn:onto", "urn:own"])
-    );
-    let warnings = |args: &[&str]| {
-        let output =
-            cluster.hexad(&[&["query", "--infer", "ASK {}", "--endpoint", cluster.url(1)], args].concat());
-        String::from_utf8(output.stderr).unwrap()
-    };
-    assert!(warnings(&[]).contains("no axiom was found") && warnings(&["--axioms=urn:onto"]).is_empty());
+    assert_refused(send(&cluster, "query", "infer=relations", wholes), 400, "<urn:onto>, <urn:own>");
 
     let text = "INSERT DATA { GRAPH :onto { :Airway rdfs:subClassOf [ owl:onProperty :partOf; owl:someValuesFrom :Body ] } };
                 INSERT { ?s :in :Body } WHERE { ?s :site/:partOf :Body }";
@@ -204,7 +194,9 @@ fn a_class_that_no_fact_names_is_a_node_of_the_graph_and_an_unknown_term_is_none
         "{samples} GRAPH :onto {{ :Plasma rdfs:subClassOf :Specimen . :in owl:propertyChainAxiom (:in :partOf) .
                                  :Alveolus rdfs:subClassOf [ owl:onProperty :in; owl:someValuesFrom :Lung ] }}"
     ));
-    let rows = |pattern: &str| ask(&cluster, "infer=relations&axioms=urn:onto", &format!("SELECT ?o {{ {pattern} }}"));
+    let rows = |pattern: &str| {
+        ask(&cluster, "infer=relations&axioms=urn:onto", &format!("SELECT ?o {{ {pattern} }}"))
+    };
     assert_eq!(rows("VALUES ?s { :Alveolus } OPTIONAL { ?s :in+ ?o }"), [":Lung"]);
     assert_eq!(rows("VALUES ?s { :Specimen } ?o (a|rdfs:subClassOf)+ ?s").len(), 300);
     assert_eq!(rows("VALUES ?s { :unknown :Lung :Specimen } ?s (:a|:b*)+ ?o"), [":Lung", ":Specimen"]);
@@ -338,7 +330,8 @@ fn an_axiom_counts_only_in_a_graph_that_is_chosen_and_may_be_read() {
         cluster.token = Some(limited.trim().to_owned());
         assert_eq!(classes(&cluster, ""), ":A :Open");
         assert_eq!(classes(&cluster, "&axioms=*&axioms=default"), ":A :OfLab :Open");
-        assert_eq!(classes(&cluster, "&axioms=urn:onto:secret"), ":A");
+        let hidden = send(&cluster, "query", "infer=relations&axioms=urn:onto:secret", "ASK {}");
+        assert_refused(hidden, 400, "no such graph with axioms");
     }
     assert_eq!(ask(&cluster, "infer=true&union-default-graph=true", "SELECT * { ?s a :Open }"), [":x"]);
     let explanation =

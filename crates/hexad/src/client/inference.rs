@@ -10,7 +10,7 @@ pub struct Inference {
     #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "true", value_parser = ["true", "relations"])]
     infer: Option<String>,
     /// Take the axioms from this graph: an IRI, the start of one with `*`, or `default`. It may be repeated
-    /// [default: the setting http.axiom_graphs, or the default graph]
+    /// [default: the setting http.axiom_graphs, or the default graph if no other has axioms]
     #[arg(long, value_name = "GRAPH", requires = "infer")]
     axioms: Vec<String>,
 }

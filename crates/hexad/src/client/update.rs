@@ -170,6 +170,9 @@ async fn send(request: RequestBuilder, text: &str, is_key_new: bool) -> Result<O
     if let Some(keys) = response.headers().get(hexad_server::UNMAPPED_KEYS_HEADER) {
         eprintln!("warning: no @context maps the keys {keys:?}, so their values are not loaded.");
     }
+    if let Some(warning) = response.headers().get("hexad-warning").and_then(|value| value.to_str().ok()) {
+        eprintln!("warning: {warning}.");
+    }
     let commit = response.headers().get("hexad-commit").and_then(|value| value.to_str().ok());
     let commit = commit.context("the endpoint accepted the update but named no commit; is it hexad?")?;
     Ok(Outcome::Committed(commit.into()))

@@ -11,7 +11,7 @@ use hexad_model::{Commit, Result};
 use tokio::time::Instant;
 
 use super::cache::{Freshness, Known};
-use super::{Inference, Inferring, Rewriting, warning_of};
+use super::{Inference, Inferring, Rewriting};
 use crate::query::beside;
 use crate::{Answer, Confirmation, Node, QueryRequest};
 
@@ -26,7 +26,8 @@ impl Node {
     ) -> Result<Option<Answer<S>>> {
         let (inference, may_run) =
             (&inferring.inference, request.may_run_ahead() && request.explain == Explain::No);
-        let Some(known) = self.ontologies.last_for(request, inference).filter(|_| may_run) else {
+        let is_usable = |known: &Arc<Known>| may_run && known.passed.has(inference, &request.scope.graphs);
+        let Some(known) = self.ontologies.last_for(request, inference).filter(is_usable) else {
             return Ok(None);
         };
         let latest = confirmed.clone().unwrap_or_default();
@@ -42,7 +43,8 @@ impl Node {
         work.as_mut().await;
         // A failure may have moved it to a later snapshot.
         let answer = work.take_output().flatten().transpose()?.filter(|answer| answer.commit == commit);
-        Ok(answer.map(|answer| Answer { warning: warning_of(&known), ..answer }))
+        inference.remarks.note_axioms(&known);
+        Ok(answer.map(|answer| Answer { warning: inference.remarks.warning(), ..answer }))
     }
 
     /// Sets the `latest` snapshot, and gives it if it has the `known` axioms.
@@ -77,8 +79,8 @@ mod tests {
     use hexad_runtime::sim;
 
     use super::*;
-    use crate::Statement;
     use crate::testing::{TestCluster, query_request};
+    use crate::{Chooser, Statement};
 
     const ONE_WAY: Duration = Duration::from_millis(3);
     const TYPE: &str = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#type";
@@ -99,7 +101,12 @@ mod tests {
         let inferring = Inferring {
             query: hexad_sparql::parse_query(&text, None).unwrap(),
             order: RowOrder::Paged,
-            inference: Inference { axioms: AllowedGraphs::ALL, reads_relations: false },
+            inference: Inference {
+                axioms: AllowedGraphs::ALL,
+                reads_relations: false,
+                chooser: Chooser::Operator,
+                remarks: Arc::default(),
+            },
         };
         let query = Statement::Inferring(Arc::new(inferring));
         let request = QueryRequest { query, restartable, ..query_request(node, &text) };

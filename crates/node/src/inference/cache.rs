@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::Inference;
+use super::choice::Passed;
 use super::reader::{Reader, reserve, room_bytes};
 use crate::QueryRequest;
 
@@ -47,6 +48,7 @@ pub(crate) struct Known {
     pub ontology: Ontology,
     /// Those of the triples that were read, from before that.
     ids: Vec<Ids>,
+    pub(super) passed: Passed,
     memory: Reservation,
 }
 
@@ -102,7 +104,7 @@ impl crate::Node {
 }
 
 impl Reader<'_> {
-    pub async fn ontology(&self, inference: &Inference) -> Result<Arc<Known>> {
+    pub(super) async fn cached_ontology(&self, inference: &Inference) -> Result<Arc<Known>> {
         let (node, key) = (self.node, Key::of(&self.request, inference));
         let (is_committed, purge) = (self.request.overlay.is_none(), node.log().layout().purge);
         let earlier = node.ontologies.last_for(&self.request, inference);
@@ -135,6 +137,7 @@ impl Reader<'_> {
             snapshots: Mutex::new(self.commit..=self.commit),
             ontology,
             ids,
+            passed: Passed::default(),
             memory: held,
         });
         // It may hold text that a purge has erased meanwhile.

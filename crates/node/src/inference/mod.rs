@@ -5,6 +5,7 @@
 
 mod ahead;
 mod cache;
+mod choice;
 mod reader;
 mod rewriting;
 
@@ -16,28 +17,65 @@ use hexad_infer::axioms::{self, Ignored};
 use hexad_model::{AllowedGraphs, Error, GraphRule, Result, SnapshotName};
 use hexad_plan::RowOrder;
 use hexad_runtime::{Pool, Reservation};
+use oxrdf::NamedNode;
+use parking_lot::Mutex;
 use serde_json::{Value, json};
 use spargebra::Query;
 use tokio::time::Instant;
 
 use self::cache::Known;
 pub(crate) use self::cache::Ontologies;
+pub use self::choice::Chooser;
 pub(crate) use self::reader::Reader;
+use self::reader::{reserve, room_bytes};
 pub(crate) use self::rewriting::{Expanded, Rewriting};
 use crate::{Answer, Confirmation, Node, QueryRequest, SnapshotChoice, Statement};
 
 const NO_AXIOMS: &str = "nothing was inferred, since no axiom was found; if the ontology is in a named graph, name that with \
                          `axioms`, as explain=plan suggests";
+/// `explain` cuts each term of an axiom after so many characters, since its escapes can make it many times as long.
+const TERM_CHARS_MAX: usize = 300;
+/// What one listed axiom takes, as a value and as text.
+const LISTED_BYTES: usize = 1 << 10;
 /// The most graphs that `explain` names for their unread axioms.
 const UNREAD_GRAPHS_MAX: usize = 100;
 
 /// What a request asks to be inferred.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone)]
 pub struct Inference {
     /// The graphs that the axioms come from, as far as the client may read them.
     pub axioms: AllowedGraphs,
     /// Whether `owl:someValuesFrom` restrictions read as edges between classes.
     pub reads_relations: bool,
+    pub chooser: Chooser,
+    pub remarks: Arc<Remarks>,
+}
+
+/// What reasoning has found out on the way, whether or not its request then succeeds.
+#[derive(Debug, Default)]
+pub struct Remarks {
+    named_graphs: Mutex<Vec<GraphRule>>,
+    warning: Mutex<Option<&'static str>>,
+}
+
+impl Remarks {
+    /// The graphs that the client is told to have axioms.
+    pub fn named_graphs(&self) -> Vec<GraphRule> {
+        self.named_graphs.lock().clone()
+    }
+
+    /// Why the outcome may not be the one that the client means.
+    pub fn warning(&self) -> Option<&'static str> {
+        *self.warning.lock()
+    }
+
+    fn name(&self, graphs: impl IntoIterator<Item = GraphRule>) {
+        *self.named_graphs.lock() = graphs.into_iter().collect();
+    }
+
+    fn note_axioms(&self, known: &Known) {
+        *self.warning.lock() = known.ontology.is_empty().then_some(NO_AXIOMS);
+    }
 }
 
 impl Inference {
@@ -59,7 +97,6 @@ struct Prepared<'a> {
     request: QueryRequest,
     /// What `explain` is to say of the axioms.
     ignored: Option<Value>,
-    warning: Option<&'static str>,
     _memory: [Reservation; 2],
 }
 
@@ -82,7 +119,7 @@ impl Node {
             return Ok(answer);
         }
         loop {
-            let Prepared { reader, request, ignored, warning, _memory } =
+            let Prepared { reader, request, ignored, _memory } =
                 match self.prepare_inference(confirmed.take(), request, inferring).await {
                     Err(Error::Conflict(_)) => continue,
                     prepared => prepared?,
@@ -94,7 +131,7 @@ impl Node {
                 if let Some((explanation, ignored)) = answer.explain.as_mut().zip(ignored) {
                     explanation["inference"] = ignored;
                 }
-                answer.warning = warning;
+                answer.warning = inferring.inference.remarks.warning();
                 return Ok(answer);
             }
         }
@@ -119,13 +156,7 @@ impl Node {
                 _ => Some(reader.ignored(inference, &known, &mut listed_memory).await?),
             };
             let (request, memory) = reader.request.rewritten(inferring, expanded);
-            Ok(Prepared {
-                reader,
-                request,
-                ignored,
-                warning: warning_of(&known),
-                _memory: [memory, listed_memory],
-            })
+            Ok(Prepared { reader, request, ignored, _memory: [memory, listed_memory] })
         })
     }
 
@@ -156,10 +187,6 @@ impl Node {
     }
 }
 
-fn warning_of(known: &Known) -> Option<&'static str> {
-    known.ontology.is_empty().then_some(NO_AXIOMS)
-}
-
 impl QueryRequest {
     /// With the query that has the `expanded` pattern. The reservation must last as long.
     fn rewritten(&self, inferring: &Inferring, expanded: Expanded) -> (Self, Reservation) {
@@ -188,31 +215,56 @@ impl QueryRequest {
 }
 
 impl Reader<'_> {
+    /// The axioms of the graphs that were chosen, if that choice holds.
+    pub async fn ontology(&self, inference: &Inference) -> Result<Arc<Known>> {
+        let known = self.cached_ontology(inference).await?;
+        let readable = &self.request.scope.graphs;
+        if !known.passed.has(inference, readable) {
+            self.check_choice(inference).await?;
+            known.passed.add(inference, readable);
+        }
+        inference.remarks.note_axioms(&known);
+        Ok(known)
+    }
+
     /// The axioms that infer nothing, as `explain` lists them.
     async fn ignored(&self, inference: &Inference, known: &Known, memory: &mut Reservation) -> Result<Value> {
         let graphs = inference.axioms.intersection(&self.request.scope.graphs);
-        let others;
-        (others, *memory) = self.triples(&axioms::of_other_kinds(inference.reads_relations), &graphs).await?;
-        let mut of_properties = known.ontology.properties.ignored().to_vec();
-        of_properties.sort_by_cached_key(|it| it.axiom.to_string());
+        let (others, _others_memory) =
+            self.triples(&axioms::of_other_kinds(inference.reads_relations), &graphs).await?;
+        let mut of_properties = Vec::from_iter(known.ontology.properties.ignored());
+        of_properties.sort_by_key(|it| it.order());
+        let others = Vec::from_iter(others.into_iter().map(Ignored::of_other_kind));
         let has_more = of_properties.len() + others.len() > axioms::LISTED_MAX;
-        let ignored = of_properties.into_iter().chain(others.into_iter().map(Ignored::of_other_kind));
-        let describe = |Ignored { axiom, why }| json!({ "axiom": axiom.to_string(), "why": why });
-        Ok(json!({
-            "not_honoured": Vec::from_iter(ignored.take(axioms::LISTED_MAX).map(describe)),
+        let mut listed = Vec::new();
+        for ignored in of_properties.into_iter().chain(&others).take(axioms::LISTED_MAX) {
+            let axiom = ignored.abridged(TERM_CHARS_MAX);
+            reserve(memory, memory.bytes() + LISTED_BYTES + 4 * axiom.len(), room_bytes(self.node))?;
+            listed.push(json!({ "axiom": axiom, "why": ignored.why }));
+            tokio::task::consume_budget().await;
+        }
+        let unread = self.unread_graphs(inference).await?;
+        let mut explanation = json!({
             "has_more": has_more,
-            "unread_graphs": self.unread_graphs(inference).await?,
-        }))
+            "unread_graphs": Vec::from_iter(unread.iter().map(GraphRule::to_string)),
+        });
+        explanation["not_honoured"] = listed.into();
+        inference.remarks.name(unread);
+        Ok(explanation)
     }
 
     /// The graphs that hold axioms, and may be read, but are not among those of the axioms.
-    async fn unread_graphs(&self, inference: &Inference) -> Result<Vec<String>> {
-        let default = AllowedGraphs::new(vec![GraphRule::Default]).intersection(&self.request.scope.graphs);
-        let has_default = !inference.axioms.allows_default()
-            && !self.names_in(axioms::KINDS.clone(), &default).await?.names.is_empty();
-        let named = self.names(axioms::GRAPHS.clone()).await?;
-        let named = named.names.iter().filter(|graph| !inference.axioms.allows(*graph));
-        let graphs = has_default.then_some("default").into_iter().chain(named.map(|graph| graph.as_str()));
-        Ok(graphs.take(UNREAD_GRAPHS_MAX).map(str::to_owned).collect())
+    async fn unread_graphs(&self, inference: &Inference) -> Result<Vec<GraphRule>> {
+        let has_default = !inference.axioms.allows_default() && self.default_graph_has_axioms().await?;
+        let named = self.graphs_with_axioms(&AllowedGraphs::ALL, None).await?;
+        let named = (named.into_iter().filter_map(|graph| NamedNode::try_from(graph).ok()))
+            .filter(|graph| !inference.axioms.allows(graph))
+            .map(|graph| GraphRule::Iri(graph.into_string()));
+        Ok(has_default
+            .then_some(GraphRule::Default)
+            .into_iter()
+            .chain(named)
+            .take(UNREAD_GRAPHS_MAX)
+            .collect())
     }
 }

@@ -33,7 +33,7 @@ impl Reader<'_> {
 
     /// The cells of the answer to a `query` over the union of some `graphs`, row after row. All must be bound.
     /// It is a conflict if a failure has moved it to a later snapshot.
-    async fn terms(&self, query: Arc<Query>, graphs: &AllowedGraphs) -> Result<Terms> {
+    pub(super) async fn terms(&self, query: Arc<Query>, graphs: &AllowedGraphs) -> Result<Terms> {
         let request = QueryRequest {
             union_default_graph: true,
             explain: Explain::No,
@@ -111,8 +111,8 @@ pub(super) fn reserve(memory: &mut Reservation, bytes: usize, room_bytes: usize)
     }
 }
 
-struct Terms {
-    terms: Vec<Term>,
+pub(super) struct Terms {
+    pub terms: Vec<Term>,
     memory: Reservation,
     room_bytes: usize,
 }

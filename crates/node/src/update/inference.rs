@@ -16,7 +16,7 @@ use super::changes::Changes;
 use super::reads::{self, Graphs, Read};
 use super::view::View;
 use crate::inference::{Expanded, Rewriting};
-use crate::{Inference, Node};
+use crate::{Chooser, Inference, Node};
 
 /// More graphs of axioms than this count as any named graph.
 const GRAPHS_MAX: usize = 16;
@@ -44,6 +44,9 @@ pub(super) async fn expand(
     let readable = &request.rights.read;
     let mut reads =
         reads_in(&inference.axioms.intersection(readable), axioms::read(inference.reads_relations));
+    if inference.chooser == Chooser::Nobody {
+        reads.extend(reads_in(readable, axioms::kinds()));
+    }
     let view = View::open(node, request, None, &reads, changes).await?;
     let (known, snapshot) = (view.reader().ontology(inference).await?, view.commit());
     let mut rewriting =

@@ -123,6 +123,8 @@ struct Facts {
     query: Option<String>,
     only_reads: bool,
     status: Option<StatusCode>,
+    /// They may come to name further graphs.
+    remarks: Option<Arc<hexad_node::Remarks>>,
 }
 
 impl Note {
@@ -179,6 +181,9 @@ impl Note {
                 .zip(it.inference.axioms.rules())
                 .map(|(own, axioms)| [&own, axioms].concat()),
         };
+        if let Statement::Inferring(it) = statement {
+            self.0.facts.lock().remarks = Some(it.inference.remarks.clone());
+        }
         self.reads(rules.map_or(AllowedGraphs::ALL, AllowedGraphs::new));
     }
 }
@@ -315,6 +320,12 @@ impl Open<'_> {
         let status = facts.status.map_or(status, |it| it.as_u16());
         if self.route == Route::Quiet && !matches!(status, 401 | 403) {
             return None;
+        }
+        if let Some(named) = facts.remarks.take().map(|it| it.named_graphs())
+            && let Some(rules) = facts.graphs.as_ref().and_then(AllowedGraphs::rules)
+        {
+            let all = AllowedGraphs::new([rules, &named].concat());
+            facts.graphs = Some(if all.size_bytes() <= GRAPHS_BYTES_MAX { all } else { AllowedGraphs::ALL });
         }
         let graphs = match (facts.readable.take(), &facts.graphs) {
             (Some(readable), Some(graphs)) => texts(&graphs.intersection(&readable)),

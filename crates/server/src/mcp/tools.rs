@@ -55,7 +55,7 @@ pub fn list() -> Vec<Tool> {
     let query = json!({
         "query": text("A SELECT, ASK, CONSTRUCT or DESCRIBE. The prefixes rdf, rdfs, xsd, owl, skos, dcterms and foaf are known."),
         "infer": { "enum": ["true", "relations", "false"], "description": "Also match what follows from the ontology. `relations` reads OWL restrictions as edges too." },
-        "axioms": { "type": "array", "items": { "type": "string" }, "description": "With `infer`: the IRIs of the graphs that hold the ontology." },
+        "axioms": { "type": "array", "items": { "type": "string" }, "description": "With `infer`: the IRIs of the graphs that hold the ontology, or `default`. If they are needed, the error names them." },
         "union_default_graph": { "type": "boolean", "description": "Whether patterns outside GRAPH match in all graphs. They do unless this is false." },
     });
     let schema = json!({
@@ -144,6 +144,7 @@ impl Exchange {
             let inner = Box::new(std::mem::take(pattern));
             *pattern = GraphPattern::Slice { inner, start: 0, length: Some(ROWS_MAX + 1) };
         }
+        let remarks = inference.as_ref().map(|it| it.remarks.clone());
         let statement = match inference {
             Some(inference) => inference::statement(query, RowOrder::Paged, inference).statement,
             None => Statement::from(query),
@@ -153,11 +154,15 @@ impl Exchange {
         let mut is_cut = found.is_cut;
         let rows =
             bounded(found.rows.iter().map(|row| row.iter().map(spelt).collect()), ROWS_MAX, &mut is_cut);
-        Ok(match &*shape {
+        let mut answer = match &*shape {
             Shape::Boolean => json!({ "boolean": !rows.is_empty() }),
             Shape::Solutions(columns) => json!({ "columns": columns, "rows": rows, "is_cut": is_cut }),
             _ => json!({ "triples": rows, "is_cut": is_cut }),
-        })
+        };
+        if let Some(warning) = remarks.and_then(|it| it.warning()) {
+            answer["warning"] = warning.into();
+        }
+        Ok(answer)
     }
 
     async fn schema(
