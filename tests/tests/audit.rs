@@ -53,6 +53,7 @@ fn with<T>(cluster: &mut Cluster, token: Option<&str>, work: impl FnOnce(&Cluste
 #[test]
 fn each_route_that_gives_data_leaves_a_record_with_its_graphs() {
     let mut cluster = audited(3);
+    cluster.update(1, "INSERT DATA { GRAPH <urn:donors> { <urn:Twin> rdfs:subClassOf <urn:Donor> } }").ok();
     let reader = run(&cluster, &["token", "create", "reader", "--role=read"]);
     let all = json!(["default", "*"]);
     let query = |text: &str| ("/sparql", format!("query={}", text.replace(' ', "+")));

@@ -85,7 +85,7 @@ fn once_the_operator_has_chosen_no_writer_can_make_a_request_fail() {
 
 #[test]
 fn a_hidden_graph_acts_as_an_absent_one_and_the_audit_has_a_graph_that_is_named() {
-    let (builder, admin) = Cluster::builder().nodes(1).set("http.audit", "true").asking_for_tokens();
+    let (builder, admin) = Cluster::builder().nodes(1).set("http.audit_keep", "'90d'").asking_for_tokens();
     let mut cluster = builder.start();
     cluster.token = Some(admin.clone());
     update(
