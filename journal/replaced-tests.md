@@ -707,3 +707,8 @@ Somebody who did not change it has read it, and found that honest. The new scrip
 `any_skew_comes_to_rest_without_a_busy_node` drew 48 new cases in each run, and failed about four runs in ten. [The planning was mended](a-lost-zone.md#after-a-change-of-mix-old-extras-kept-the-hosts), and both cases that it had found are tests of their own.
 About one case in 20,000 still rests above the limit. So the test now runs 2,000 cases from the seed 1, which was the first one tried. Its limit and its skews are unchanged, but it no longer meets new cases.
 Somebody who did not change it has read it. Each run now tries forty times the cases against the same limit, and the system was mended for both failures. But fixing the seed hides the rare cases that still fail, so the limit is no guarantee.
+
+## The graphs of a plan in the audit
+
+`each_route_that_gives_data_leaves_a_record_with_its_graphs` expected the record of an `explain` to have only the graph that its query names. That was [the bug](bugs/AC14-audit-goes-by-status.md), since a plan's estimates count every graph.
+The case now expects all graphs, and the list for another graph has one record more. Both are still exact.

@@ -113,7 +113,11 @@ impl Question {
             held_bytes: room.as_ref().map_or(0, Room::query_pool_bytes),
             held_up: Client::of(head).held_up,
         };
-        Note::of(server, head).inspect(|note| note.statement(&request.query, request.union_default_graph));
+        Note::of(server, head).inspect(|note| match explain {
+            Explain::No => note.statement(&request.query, request.union_default_graph),
+            // Its estimates count the triples of every graph.
+            Explain::Plan | Explain::Analyze => note.reads(hexad_model::AllowedGraphs::ALL),
+        });
         // The check of a token confirms the snapshot.
         job.account.charge(Wait::Snapshot, request.held_up);
         // The waits of each node would tell of the other graphs.

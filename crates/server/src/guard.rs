@@ -51,6 +51,7 @@ pub async fn admit<'a>(server: &'a Server, role: Role, head: &mut Parts) -> Resu
             if head.uri.path() == orders::DATE_PATH {
                 under_way.refund();
             }
+            Note::of(server, head).inspect(|note| note.admit(Client::of(head)));
             Ok(under_way)
         }
         Err(error) => {

@@ -28,6 +28,9 @@ const EARLY_TEXT_BYTES_MAX: usize = 1 << 20;
 pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Response, Problem> {
     let client = Client::of(head);
     let arrived = client.arrived;
+    let note = Note::of(server, head);
+    // Nothing is read until a query or an update has been parsed, and has noted its graphs.
+    note.inspect(|note| note.graphs(hexad_model::AllowedGraphs::new(Vec::new())));
     let mut parameters = Parameters::of_url(head)?;
     let timeout = parameters.take_timeout()?;
     let deadline = server.deadline(arrived, timeout);
@@ -43,7 +46,6 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
     let deadline = server.deadline(arrived, timeout);
     room.deadline = deadline;
     let key = key.with_deadline(deadline);
-    let note = Note::of(server, head);
     let job = |kind, text: &str| {
         note.inspect(|note| note.text(text.as_bytes()));
         Job::new(server, kind, &client.name, text, arrived, deadline)
@@ -157,10 +159,7 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
         (None, None) if head.method == Method::POST => {
             Err(Problem::bad_request("there is no query or update"))
         }
-        (None, None) => {
-            note.inspect(|note| note.reads(hexad_model::AllowedGraphs::new(Vec::new())));
-            description::service(server, &head.headers, &parameters.take_formats())
-        }
+        (None, None) => description::service(server, &head.headers, &parameters.take_formats()),
     }
 }
 

@@ -32,6 +32,10 @@ impl Call for SaveShard {
     const PATH: &'static str = "/load/backup/save";
     type Reply = JobOutcome<(ShardBackup, u64)>;
 
+    fn snapshot(&self) -> Option<hexad_model::Commit> {
+        Some(self.load)
+    }
+
     async fn answer(self, node: &Node) -> Result<Self::Reply> {
         let (key, env, replicas) = ((self.load, self.shard), node.env().clone(), node.replicas().clone());
         let job = async move {

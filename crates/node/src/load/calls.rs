@@ -43,6 +43,16 @@ pub trait Call: Serialize + DeserializeOwned + Send + 'static {
     type Reply: Serialize + DeserializeOwned + Send;
 
     fn answer(self, node: &Node) -> impl Future<Output = Result<Self::Reply>> + Send;
+
+    /// The snapshot whose data it gives out, if any.
+    fn snapshot(&self) -> Option<Commit> {
+        None
+    }
+
+    /// The commit by which it has changed the data, if any.
+    fn commit_in(_reply: &Self::Reply) -> Option<Commit> {
+        None
+    }
 }
 
 impl Call for LoadRecord {
@@ -53,6 +63,10 @@ impl Call for LoadRecord {
 
     async fn answer(self, node: &Node) -> Result<LoadOutcome> {
         answer_record(node, self, None).await
+    }
+
+    fn commit_in(reply: &LoadOutcome) -> Option<Commit> {
+        if let LoadOutcome::Committed(commit) = reply { Some(*commit) } else { None }
     }
 }
 
@@ -342,6 +356,10 @@ impl Call for QuadsAfter {
     const WORKING_BYTES: usize = 2 * PAGE_QUADS * size_of::<Quad>();
     type Reply = Vec<Quad>;
 
+    fn snapshot(&self) -> Option<Commit> {
+        Some(self.at)
+    }
+
     async fn answer(self, node: &Node) -> Result<Vec<Quad>> {
         let snapshot = node.replicas().snapshot(self.shard, self.at).await?;
         let page = node
@@ -404,6 +422,10 @@ impl Call for TermsOf {
     const TIMEOUT: Duration = Duration::from_secs(15);
     const WORKING_BYTES: usize = 3 * TERMS_REPLY_BYTES;
     type Reply = TermList;
+
+    fn snapshot(&self) -> Option<Commit> {
+        Some(self.at)
+    }
 
     async fn answer(self, node: &Node) -> Result<TermList> {
         self.answer_holding(node, &mut None).await

@@ -137,6 +137,10 @@ impl Call for WriteQuads {
     const WORKING_BYTES: usize = 2 << 20;
     type Reply = Commit;
 
+    fn commit_in(reply: &Commit) -> Option<Commit> {
+        Some(*reply)
+    }
+
     async fn answer(self, node: &Node) -> Result<Commit> {
         self.commit(node, "", node.log().known_commit()).await
     }
@@ -149,6 +153,10 @@ impl Call for WriteLoad {
     const BYTES_PER_CALL_BYTE: usize = 10;
     const WORKING_BYTES: usize = 3 << 20;
     type Reply = Commit;
+
+    fn commit_in(reply: &Commit) -> Option<Commit> {
+        Some(*reply)
+    }
 
     async fn answer(self, node: &Node) -> Result<Commit> {
         self.commit(node, "", node.log().known_commit()).await

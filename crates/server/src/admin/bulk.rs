@@ -7,7 +7,7 @@ use axum::body::Body;
 use axum::extract::{Path, Request, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::{Next, from_fn};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{post, put};
 use axum::{Extension, Router};
 use hexad_log::{LoadId, LoadRecord};
@@ -30,6 +30,7 @@ use oxrdf::NamedNodeRef;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::access::Client;
+use crate::answer::COMMIT;
 use crate::arrival::SentAfter;
 use crate::body::TAIL_BYTES_MAX;
 use crate::connections::{BYTES_PER_SECOND_MIN, Connection};
@@ -57,7 +58,7 @@ pub fn routes() -> Router<Arc<Server>> {
         .route(TermsOf::PATH, post(answer_terms))
         .route(CountQuads::PATH, post(answer::<CountQuads>))
         .route(CountTriples::PATH, post(answer::<CountTriples>))
-        .route(QuadsAfter::PATH, post(answer_quads))
+        .route(QuadsAfter::PATH, post(answer::<QuadsAfter>))
         .route(SetBands::PATH, post(answer::<SetBands>))
         .route(ListStaged::PATH, post(answer::<ListStaged>))
         .route(WriteQuads::PATH, post(write::<WriteQuads>))
@@ -323,20 +324,6 @@ async fn carry_out<C: Order>(
     answer_with(&server, &connection, None, &headers, body, carry_out).await
 }
 
-async fn answer_quads(
-    State(server): State<Arc<Server>>,
-    Extension(connection): Extension<Connection>,
-    note: Option<Extension<crate::audit::Note>>,
-    headers: HeaderMap,
-    body: Body,
-) -> Result<Response, Problem> {
-    answer_with(&server, &connection, None, &headers, body, |call: QuadsAfter| {
-        note.inspect(|note| note.commit(server.node.number_of(call.at)));
-        call.answer(&server.node)
-    })
-    .await
-}
-
 async fn answer_terms(
     State(server): State<Arc<Server>>,
     Extension(connection): Extension<Connection>,
@@ -379,14 +366,21 @@ async fn answer_with<C: Call, F: Future<Output = Result<C::Reply, Error>>>(
         let (call, nonce) = postcard::take_from_bytes::<C>(&request).map_err(strange)?;
         let nonce = <[u8; 16]>::try_from(nonce).ok();
         drop(request);
+        let snapshot = call.snapshot();
         let reply = reply_to(call).await?;
+        // The audit takes it from the header.
+        let commit = match C::commit_in(&reply) {
+            Some(made) => Some(server.node.log().number_of_appended(made).await?),
+            None => snapshot.map(|read| server.node.number_of(read)),
+        };
         let reply = match nonce {
             Some(nonce) => postcard::to_stdvec(&(reply, nonce)),
             None => postcard::to_stdvec(&{ reply }),
         };
         // The call's memory is given back when this returns, and its client may read the answer much later.
         let reply = reply.map_err(|error| Error::Internal(error.to_string()))?;
-        Ok(server.spools.respond_with(connection, reply).await?)
+        let body = server.spools.respond_with(connection, reply).await?;
+        Ok((commit.map(|it| [(COMMIT, it.0)]), body).into_response())
     };
     timeout(C::TIMEOUT, answer).await.map_err(|_| Error::Timeout(C::PATH.into()))?
 }

@@ -3,6 +3,9 @@
 //! [`Audit::around`] stands around every route, so a new one is recorded without knowing it. Its graphs are then all that the
 //! client may read. A handler that knows better narrows them in the request's [`Note`].
 //!
+//! No status says what a request did: an error may quote the data, and a write may commit after its client has gone. So
+//! every request that the guard lets in has a record of its own, and only those that it turns away may be counted.
+//!
 //! `files` makes records durable, `refusals` keeps a flood of those from filling the disk, and `listing` reads them.
 
 mod files;
@@ -117,14 +120,23 @@ struct Noted {
 struct Facts {
     user: Option<Arc<str>>,
     has_token: bool,
+    /// It is set once the request has been let in.
     readable: Option<AllowedGraphs>,
     graphs: Option<AllowedGraphs>,
-    commit: Option<u64>,
     query: Option<String>,
     only_reads: bool,
     status: Option<StatusCode>,
     /// They may come to name further graphs.
     remarks: Option<Arc<hexad_node::Remarks>>,
+}
+
+impl Facts {
+    fn add_graphs(&mut self, graphs: &AllowedGraphs) {
+        let earlier = self.graphs.as_ref().map_or(Some(&[][..]), AllowedGraphs::rules);
+        let both = earlier.zip(graphs.rules()).map(|(old, new)| AllowedGraphs::new([old, new].concat()));
+        self.graphs =
+            Some(both.filter(|it| it.size_bytes() <= GRAPHS_BYTES_MAX).unwrap_or(AllowedGraphs::ALL));
+    }
 }
 
 impl Note {
@@ -135,7 +147,11 @@ impl Note {
     pub fn client(&self, client: &Client) {
         let mut facts = self.0.facts.lock();
         (facts.user, facts.has_token) = (Some(client.name.clone()), client.token_sha256.is_some());
-        facts.readable = Some(client.graphs.read.clone());
+    }
+
+    /// From here on the request may reach the data.
+    pub fn admit(&self, client: &Client) {
+        self.0.facts.lock().readable = Some(client.graphs.read.clone());
     }
 
     pub fn text(&self, text: &[u8]) {
@@ -147,11 +163,7 @@ impl Note {
         self.0.facts.lock().status = Some(status);
     }
 
-    pub fn commit(&self, commit: hexad_model::CommitNumber) {
-        self.0.facts.lock().commit = Some(commit.0);
-    }
-
-    /// The request changes nothing, and its answer depends on no other graph.
+    /// The request changes nothing, and its answer depends on no graphs but these and any that were noted before.
     pub fn reads(&self, graphs: AllowedGraphs) {
         self.graphs(graphs);
         self.0.facts.lock().only_reads = true;
@@ -159,14 +171,13 @@ impl Note {
 
     /// As [`Self::reads`], for a write.
     pub fn graphs(&self, graphs: AllowedGraphs) {
-        self.0.facts.lock().graphs = Some(graphs).filter(|it| it.size_bytes() <= GRAPHS_BYTES_MAX);
+        self.0.facts.lock().add_graphs(&graphs);
     }
 
     /// One that has a pattern, or removes anything, can tell of any graph.
     pub fn update(&self, update: &Update) {
-        if update.operations.iter().all(|it| matches!(it, Operation::InsertData { .. })) {
-            self.graphs(AllowedGraphs::new(Vec::new()));
-        }
+        let only_inserts = update.operations.iter().all(|it| matches!(it, Operation::InsertData { .. }));
+        self.graphs(if only_inserts { AllowedGraphs::new(Vec::new()) } else { AllowedGraphs::ALL });
     }
 
     pub fn statement(&self, statement: &Statement, is_union: bool) {
@@ -248,9 +259,10 @@ impl Audit {
         let response = handle(request).await;
         let commit = response.headers().get(COMMIT).and_then(|it| it.to_str().ok()?.parse().ok());
         let Some(synced) = open.close(response.status().as_u16(), commit) else { return response };
-        match wait(synced).await {
-            Err(error) if route != Route::Operation && !is_refusal(response.status().as_u16()) => {
-                unrecorded(&error, is_safe || open.note.0.facts.lock().only_reads)
+        let (outcome, facts) = (wait(synced).await, open.note.0.facts.lock());
+        match outcome {
+            Err(error) if matches!(route, Route::Other | Route::TokenChange) && facts.readable.is_some() => {
+                unrecorded(&error, is_safe || facts.only_reads)
             }
             _ => response,
         }
@@ -260,10 +272,6 @@ impl Audit {
     pub fn is_failing(&self) -> bool {
         self.files.is_failing()
     }
-}
-
-fn is_refusal(status: u16) -> bool {
-    status >= 400
 }
 
 fn time_text(time: SystemTime) -> String {
@@ -321,20 +329,18 @@ impl Open<'_> {
         if self.route == Route::Quiet && !matches!(status, 401 | 403) {
             return None;
         }
-        if let Some(named) = facts.remarks.take().map(|it| it.named_graphs())
-            && let Some(rules) = facts.graphs.as_ref().and_then(AllowedGraphs::rules)
-        {
-            let all = AllowedGraphs::new([rules, &named].concat());
-            facts.graphs = Some(if all.size_bytes() <= GRAPHS_BYTES_MAX { all } else { AllowedGraphs::ALL });
+        if let Some(remarks) = facts.remarks.take() {
+            facts.add_graphs(&AllowedGraphs::new(remarks.named_graphs()));
         }
-        let graphs = match (facts.readable.take(), &facts.graphs) {
-            (Some(readable), Some(graphs)) => texts(&graphs.intersection(&readable)),
-            (Some(readable), None) if self.route == Route::Other && !is_refusal(status) => texts(&readable),
+        let graphs = match (&facts.readable, &facts.graphs) {
+            (Some(readable), Some(graphs)) => texts(&graphs.intersection(readable)),
+            (Some(readable), None) if self.route == Route::Other => texts(readable),
             _ => Vec::new(),
         };
-        let (user, commit) = (facts.user.take().unwrap_or(record.user), commit.or(facts.commit));
+        let user = facts.user.take().unwrap_or(record.user);
         let record = AuditRecord { user, status, commit, graphs, query: facts.query.take(), ..record };
-        if is_refusal(status) && !refusals.admit(&record, facts.has_token, files.is_short_of_room()) {
+        let may_be_counted = facts.readable.is_none() || self.route == Route::Quiet;
+        if may_be_counted && !refusals.admit(&record, facts.has_token, files.is_short_of_room()) {
             return None;
         }
         Some(files.add(record, *clock))

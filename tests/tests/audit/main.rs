@@ -1,5 +1,7 @@
 //! The audit of reads.
 
+mod deeds;
+
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -69,7 +71,7 @@ fn each_route_that_gives_data_leaves_a_record_with_its_graphs() {
             json!(["urn:donors"]),
         ),
         (query("ASK { ?s a ?c }&infer=true&axioms=urn:donors"), json!(["default", "urn:donors"])),
-        (query("DESCRIBE %3Curn:a%3E&explain=analyze"), json!(["default"])),
+        (query("DESCRIBE %3Curn:a%3E&explain=analyze"), all.clone()),
         (get("/store", "graph=urn:donors"), json!(["urn:donors"])),
         (get("/changes", "after=0"), all.clone()),
         (get("/.well-known/void", ""), all.clone()),
@@ -99,7 +101,7 @@ fn each_route_that_gives_data_leaves_a_record_with_its_graphs() {
         json!([found[11]["route"], found[11]["graphs"], found[12]["graphs"]]),
         json!(["/shacl", ["urn:donors"], all])
     );
-    assert_eq!(records(&cluster, &["--user=reader", "--graph=urn:open"]).len(), 7);
+    assert_eq!(records(&cluster, &["--user=reader", "--graph=urn:open"]).len(), 8);
     assert_eq!(
         records(&cluster, &["--user=reader", "--since", found[11]["time"].as_str().unwrap()]).len(),
         2
