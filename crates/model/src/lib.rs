@@ -51,7 +51,7 @@ pub use invalid_terms::{remote_literal, unreadable_term};
 pub use oidc::OidcProvider;
 pub use placement::{Layout, MEMORY_BYTES_MIN, Member, NodeId, Placement, Replica, Shard, ShardId};
 pub use prefixes::{PREFIX_BYTES_MAX, PREFIXES_BYTES_MAX, Prefixes};
-pub use purge::{Erasure, Purge};
+pub use purge::{Erasure, Purge, Vintage};
 pub use quad::{Order, Quad, Side};
 pub use raft_terms::RaftTerms;
 pub use resolution::{iri_of_url, resolve_iri};

@@ -20,7 +20,25 @@ pub struct Purge {
     pub ended_at: Commit,
 }
 
+/// What a cache, a derived file or an answer has taken from the stores, and as of which commit. Whatever keeps such a thing
+/// keeps this with it, and gives it up once a purge [outdates](Purge::outdates) it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Vintage {
+    /// Ids that were found by their text.
+    Ids(Commit),
+    /// Anything that shows which terms belong together. A purge that erases no term removes triples all the same.
+    Triples(Commit),
+}
+
 impl Purge {
+    /// Whether this purge, or an earlier one, may have removed some of what was taken.
+    pub fn outdates(&self, vintage: Vintage) -> bool {
+        match vintage {
+            Vintage::Ids(commit) => commit < self.erased_at,
+            Vintage::Triples(commit) => commit < self.began_at,
+        }
+    }
+
     pub fn is_blank(&self) -> bool {
         *self == Self::default()
     }

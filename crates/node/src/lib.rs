@@ -54,7 +54,7 @@ pub use lowering::Statement;
 pub use membership::{Bootstrap, Founding, Identity, Recovery, Upgrade, UpgradeConsent, Withdrawn};
 pub use node::Node;
 pub use placement::{PlacementOrder, choose_voters, initial_placement, is_vote_stuck};
-pub use purge::Surroundings;
+pub use purge::{Requests, Surroundings};
 pub use query::{Answer, Confirmation, QueryRequest, ReadScope, SnapshotChoice};
 pub use replicas::Replicas;
 pub use status::{NodeState, NodeStatus, ReplicaState, ReplicaStatus};

@@ -8,8 +8,8 @@ use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
@@ -40,6 +40,8 @@ struct Shared {
     background_tasks: Tasks,
     recent_waits: RecentWaits,
     hogs: Hogs,
+    /// See [`Scheduler::time_waited`].
+    waited_us: AtomicU64,
 }
 
 /// The morsel that a thread is running.
@@ -108,6 +110,7 @@ impl Scheduler {
             background: RunQueue::new(cores),
             recent_waits: RecentWaits::default(),
             hogs: Hogs::default(),
+            waited_us: AtomicU64::new(0),
             background_tasks: env.tasks.in_pool(ThreadPool::Background),
         }))
     }
@@ -249,6 +252,15 @@ impl Scheduler {
         self.0.recent_waits.of_short_queries()
     }
 
+    /// How long all jobs together have waited for this node's cores since it started, in its own queues or the kernel's.
+    pub fn time_waited(&self) -> Duration {
+        Duration::from_micros(self.0.waited_us.load(Relaxed))
+    }
+
+    fn note_wait(&self, wait: Duration) {
+        self.0.waited_us.fetch_add(wait.as_micros() as u64, Relaxed);
+    }
+
     /// Whether many clients have lately had work done here. A few may be mere probes beside the main one.
     pub fn serves_crowd(&self) -> bool {
         self.0.hogs.others() >= CROWD_MIN
@@ -282,7 +294,9 @@ impl Scheduler {
         let waker = Waker::from(readiness.clone());
         let mut permit = queue.request(job);
         while !must_stop() {
-            job.add_wait(permit.granted().await);
+            let wait = permit.granted().await;
+            job.add_wait(wait);
+            self.note_wait(wait);
             permit.is_overdue = job.is_overdue();
             let poll;
             (poll, permit) = self.run_morsel(permit, work.as_mut(), &readiness, &waker);
@@ -351,6 +365,7 @@ impl Scheduler {
         self.0.hogs.charge(permit.class.client, permit.cost, morsel().began);
         if is_foreground && !permit.is_waiting_for_disk {
             self.0.recent_waits.record_morsel(morsel().began.elapsed(), permit.cost);
+            self.note_wait(morsel().began.elapsed().saturating_sub(permit.cost));
         }
         (poll, permit)
     }

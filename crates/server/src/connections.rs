@@ -7,6 +7,8 @@
 //! that has fallen behind by the most whole seconds. Among those, the first to have begun their bodies go last, and
 //! otherwise the one goes that holds most. A request that the node is working on is never interrupted.
 
+mod outdated;
+
 use std::collections::HashMap;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -15,7 +17,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use axum::http::request::Parts;
-use hexad_model::Error;
+use hexad_model::{Error, Vintage};
 use hexad_runtime::{Memory, Unpooled};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -125,6 +127,8 @@ struct State {
     received_bytes: u64,
     /// When the first of the body came, of a request that has yet to be answered.
     body_began_at: Option<Instant>,
+    /// Of what its request may have read.
+    vintage: Option<Vintage>,
     is_closed: bool,
 }
 
@@ -175,6 +179,7 @@ impl Connections {
             is_between_requests: true,
             received_bytes: 0,
             body_began_at: None,
+            vintage: None,
             is_closed: false,
         };
         let shared = Shared {
@@ -343,7 +348,10 @@ impl Connection {
 
     /// Notes that the node has a request to work on, until the result is dropped.
     pub fn busy(&self) -> Busy {
-        self.change(|state| state.busy += 1);
+        self.change(|state| {
+            state.busy += 1;
+            state.vintage = state.vintage.filter(|_| state.holds_answer());
+        });
         Busy(self.clone())
     }
 

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use crate::access::Client;
 use crate::admin::orders;
 use crate::audit::Note;
+use crate::connections::Connection;
 use crate::idempotency::ClientKey;
 use crate::limits::Admitted;
 use crate::parameters::Parameters;
@@ -39,6 +40,7 @@ pub async fn admit<'a>(server: &'a Server, role: Role, head: &mut Parts) -> Resu
     // Waiting clients pile up during an outage, which is when an operator must get through.
     if role < Role::Admin {
         server.connections.refuse_if_saturated()?;
+        Connection::of(head).note_request_at(server.node.log().layout().version);
         if server.node.is_purging_itself() && head.uri.path() != "/metrics" {
             let deadline = server.deadline(client.arrived, Parameters::of_url(head)?.take_timeout()?);
             Box::pin(server.node.wait_until_purged(deadline)).await?;

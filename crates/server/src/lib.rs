@@ -152,11 +152,13 @@ impl Server {
             settings.service_credentials.clone(),
         ));
         let capacity = listen::capacity(&env.memory, &settings);
+        let connections = connections::Connections::new(capacity, &env.memory);
+        node.set_requests(connections.clone());
         Ok(Arc::new(Self {
             scheme: listener.scheme(),
             sparql_iri: format!("{}sparql", settings.base_iri.as_str()),
             hosts: hosts::Hosts::new(&settings, listener),
-            connections: connections::Connections::new(capacity, &env.memory),
+            connections,
             // A start that was paused may have left old requests in the listener's backlog.
             known_commits: arrival::KnownCommits::new(listener.is_new()),
             clocks: clocks::Clocks::new(env),

@@ -29,7 +29,11 @@ pub fn files_with(text: &str, files: &BTreeMap<impl AsRef<Path>, Vec<u8>>) -> Re
                 let [varint, packed] = [id.0, id.0.rotate_left(u64::BITS - Id::PAYLOAD_BITS)].map(varint);
                 let spellings = [&id.0.to_be_bytes()[2..], &id.0.to_le_bytes()[..6], &varint, &packed];
                 has_it |= bytes.windows(6).any(|it| spellings.contains(&it))
-                    || has_entry_with(File::in_memory(bytes.clone(), memory.empty(Pool::Query)), id, &cache);
+                    || has_entry_with(
+                        File::in_memory(bytes.clone(), memory.empty(Pool::Query)),
+                        &[id],
+                        &cache,
+                    );
             }
         }
         verdicts.insert(path.to_owned(), has_it);
@@ -37,7 +41,7 @@ pub fn files_with(text: &str, files: &BTreeMap<impl AsRef<Path>, Vec<u8>>) -> Re
     Ok(verdicts.into_iter().filter_map(|(path, has_it)| has_it.then_some(path)).collect())
 }
 
-fn id_of_number(text: &str) -> Option<Id> {
+pub fn id_of_number(text: &str) -> Option<Id> {
     let (number, mut encoded) = (oxrdf::Literal::from(text.parse::<i64>().ok()?), String::new());
     TermParts::from(oxrdf::TermRef::from(&number)).encode_into(&mut encoded);
     Inline::id_of(TermRef::from_encoded(&encoded))

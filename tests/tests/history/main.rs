@@ -7,6 +7,7 @@ mod later_writes;
 mod limited;
 mod numbers;
 mod purge;
+mod purged_links;
 mod snapshots;
 mod tops;
 mod turns;

@@ -8,7 +8,9 @@
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
-use hexad_model::{Bands, Commit, HubState, Hubs, Id, Inline, Layout, NodeId, Order, Result, Shard, Term};
+use hexad_model::{
+    Bands, Commit, HubState, Hubs, Id, Inline, Layout, NodeId, Order, Result, Shard, Term, Vintage,
+};
 use hexad_plan::Program;
 use hexad_runtime::{Env, Message, Pool, Reservation};
 use hexad_scheduler::Priority;
@@ -66,9 +68,8 @@ impl Cache {
     ) -> Result<(Vec<Id>, Option<Anchor>)> {
         let terms = &program.constants;
         // A cached id that is newer than the snapshot may be unknown to a replica, which would make up another.
-        let erased_at = layout.purge.erased_at;
         let cached = |term: &Term| match self.ids.get(term)? {
-            (_, known_by) if known_by < erased_at => self.ids.remove(term).and(None),
+            (_, known_by) if layout.purge.outdates(Vintage::Ids(known_by)) => self.ids.remove(term).and(None),
             found => Some(found).filter(|(_, known_by)| *known_by <= context.header.commit),
         };
         let known = |term: &Term| Inline::id_of(term.as_ref()).or_else(|| Some(cached(term)?.0));

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use futures::{join, try_join};
 use hexad_infer::{Classes, Ontology, Properties, axioms};
-use hexad_model::{AllowedGraphs, Commit, Id, Result, TermList};
+use hexad_model::{AllowedGraphs, Commit, Id, Result, TermList, Vintage};
 use hexad_runtime::{Pool, Reservation};
 use hexad_scheduler::tuning::TIMEOUT_MIN;
 use parking_lot::Mutex;
@@ -106,7 +106,7 @@ impl crate::Node {
 impl Reader<'_> {
     pub(super) async fn cached_ontology(&self, inference: &Inference) -> Result<Arc<Known>> {
         let (node, key) = (self.node, Key::of(&self.request, inference));
-        let (is_committed, purge) = (self.request.overlay.is_none(), node.log().layout().purge);
+        let is_committed = self.request.overlay.is_none();
         let earlier = node.ontologies.last_for(&self.request, inference);
         let (ids, unchanged) = match self.freshness_of(inference, earlier.as_ref()).await? {
             Freshness::Holds(known) => return Ok(known),
@@ -141,7 +141,7 @@ impl Reader<'_> {
             memory: held,
         });
         // It may hold text that a purge has erased meanwhile.
-        if is_kept && node.log().layout().purge == purge {
+        if is_kept && !node.log().layout().purge.outdates(Vintage::Triples(self.latest.commit)) {
             node.ontologies.put(known.clone(), bytes_max);
         }
         Ok(known)

@@ -20,7 +20,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use hexad_log::{Outcome, PurgeStep, Record};
-use hexad_model::{Commit, Error, Layout, Placement, Result};
+use hexad_model::{Commit, Error, Layout, Placement, Purge, Result};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -45,8 +45,16 @@ pub trait Surroundings: Send + Sync + 'static {
     fn replace_peer_key(&self, key: &str) -> Result<hexad_runtime::PeerTls>;
 }
 
+/// The requests of a node's clients. One from before a purge may have spooled or spilled what that removes.
+pub trait Requests: Send + Sync + 'static {
+    /// Cuts off the answers that `purge` outdates and that wait for their clients. Returns how many requests from before it
+    /// have yet to end, with those.
+    fn end_outdated(&self, purge: Purge) -> usize;
+}
+
 #[derive(Default)]
 pub(crate) struct Purging {
+    requests: OnceLock<Arc<dyn Requests>>,
     surroundings: OnceLock<Box<dyn Surroundings>>,
     /// The end of the last purge after which this process has found no old file.
     cleaned_for: AtomicU64,
@@ -69,6 +77,11 @@ impl Node {
     /// Only the first call counts.
     pub fn set_surroundings(&self, surroundings: impl Surroundings) {
         let _ = self.purging.surroundings.set(Box::new(surroundings));
+    }
+
+    /// Only the first call counts.
+    pub fn set_requests(&self, requests: Arc<dyn Requests>) {
+        let _ = self.purging.requests.set(requests);
     }
 
     pub(crate) fn surroundings(&self) -> Result<&dyn Surroundings> {

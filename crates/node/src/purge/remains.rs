@@ -164,6 +164,12 @@ impl Node {
             remains.old.push("it waits for every replica of its zone to catch up".into());
         }
         remains.unfinished.extend(self.purging.obstacle.lock().clone());
+        // Until then they may as well finish.
+        if let Some(requests) = self.purging.requests.get().filter(|_| purge.has_ended())
+            && let count @ 1.. = requests.end_outdated(purge)
+        {
+            remains.unfinished.push(format!("requests from before the purge have yet to end: {count}"));
+        }
 
         let LogFiles { first_commit, set_aside } = LogFiles::find(disk)?;
         remains.set_aside.extend(set_aside);

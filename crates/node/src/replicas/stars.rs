@@ -110,9 +110,10 @@ fn review_gap(shared: &Shared) -> Duration {
 }
 
 fn are_wanted(shared: &Shared, layout: &Layout) -> bool {
+    let shards_min =
+        if shared.settings.scramble_plans { Some(2) } else { shared.settings.star_files_shards_min };
     layout.format >= FetchStarText::SINCE
-        && layout.placement.shards().len()
-            >= if shared.settings.scramble_plans { 2 } else { shared.settings.star_files_shards_min }
+        && shards_min.is_some_and(|least| layout.placement.shards().len() >= least)
 }
 
 /// `None` as soon as a purge has come further than in `layout`, since it may then be waiting for files to go.
@@ -131,7 +132,7 @@ impl Keeper<'_> {
         let epoch =
             self.shared.env.net.epoch().ok_or_else(|| Error::Unavailable("the node is starting".into()))?;
         let spare_bytes = if are_wanted(self.shared, layout) { self.spare_bytes() } else { u64::MAX };
-        let rules = StarRules { epoch, erased_at: layout.purge.erased_at, spare_bytes };
+        let rules = StarRules { epoch, purge: layout.purge, spare_bytes };
         self.run(move |store, upkeep| store.review_star_files(upkeep, rules)).await?;
         if !self.upkeep.has_work() {
             *wanted_since = None;
@@ -173,8 +174,8 @@ impl Keeper<'_> {
             || self.replica.role() != Role::Assigned
             || self.replica.state() != ReplicaState::Current
             || layout.purge.is_erasing()
-            || layout.purge.erased_at != rules.erased_at
-            || self.store.applied() < rules.erased_at
+            || layout.purge != rules.purge
+            || self.store.applied() < rules.purge.ended_at
             || self.store.has_too_many_runs(0)
             || (waited < LOAD_WAIT_MAX && !layout.loads.is_empty())
             || (waited < LOAD_WAIT_MAX + MERGE_WAIT_MAX && self.store.unmerged_loads() > UNMERGED_LOADS_MAX)

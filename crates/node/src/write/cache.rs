@@ -1,7 +1,7 @@
 //! The ids of terms that this node has met lately. Each is kept with the last erasure before it was found, and
 //! holds until the next.
 
-use hexad_model::{Commit, Id, TermRef};
+use hexad_model::{Commit, Id, Purge, TermRef, Vintage};
 use hexad_runtime::{Memory, Pool, Reservation};
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
@@ -47,7 +47,9 @@ impl TermCache {
 
     pub fn get(&self, term: TermRef<'_>, erased_at: Commit) -> Option<Id> {
         let found = if term.encoded().len() > TERM_BYTES_MAX { None } else { self.ids.get(term.encoded()) };
-        found.filter(|&(_, found_since)| found_since >= erased_at).map(|(id, _)| id)
+        // A relay is told only this much of the purge.
+        let purge = Purge { erased_at, ..Purge::default() };
+        found.filter(|&(_, found_since)| !purge.outdates(Vintage::Ids(found_since))).map(|(id, _)| id)
     }
 
     pub fn clear(&self) {

@@ -63,7 +63,7 @@ async fn wait_for_stars(cluster: &TestCluster) {
 
 async fn cluster(world: &World, nodes: u32, star_files_shards_min: usize) -> TestCluster {
     let mut config = TestConfig { shards: Some(SHARDS), ..TestConfig::new(nodes) };
-    config.settings.star_files_shards_min = star_files_shards_min;
+    config.settings.star_files_shards_min = Some(star_files_shards_min);
     let cluster = TestCluster::start_with(world, config).await;
     cluster.insert(1, &Vec::from_iter((0..THINGS).flat_map(star))).await.unwrap();
     wait_for_stars(&cluster).await;
@@ -118,6 +118,24 @@ fn a_narrow_cluster_writes_none() {
         cluster(&world, 3, SHARDS + 1).await;
         sleep(Duration::from_secs(60)).await;
         assert!((1..=3).all(|node| star_files(&world, node).is_empty()));
+    });
+}
+
+#[test]
+fn by_default_none_is_written_and_those_that_are_there_go() {
+    sim::run(1, async |world| {
+        let mut config = TestConfig { shards: Some(32), ..TestConfig::new(3) };
+        let by_default = config.settings.star_files_shards_min.replace(32);
+        let mut cluster = TestCluster::start_with(&world, config).await;
+        cluster.insert(1, &Vec::from_iter((0..THINGS).flat_map(star))).await.unwrap();
+        wait_for_stars(&cluster).await;
+        assert!(!star_files(&world, 1).is_empty());
+        cluster.config.settings.star_files_shards_min = by_default;
+        world.kill(1);
+        cluster.restart(1).await.unwrap();
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(star_files(&world, 1), [""; 0]);
+        check_pages(&cluster.node(1)).await;
     });
 }
 
@@ -189,7 +207,7 @@ fn they_are_written_slowly_while_queries_come() {
         sim::run(1, async |world| {
             let mut config =
                 TestConfig { shards: Some(SHARDS), memory_bytes: 128 << 20, ..TestConfig::new(3) };
-            config.settings.star_files_shards_min = SHARDS;
+            config.settings.star_files_shards_min = Some(SHARDS);
             let cluster = TestCluster::start_with(&world, config).await;
             let triple =
                 |it| [format!("<x:/t{it}"), "<x:/label".into(), format!("\"{it} {}", "long ".repeat(700))];

@@ -6,6 +6,7 @@
 
 mod unused;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -231,14 +232,25 @@ impl ShardStore {
         merge.finish().map(|()| Some(number))
     }
 
+    /// The names of the files in its folder that are, or are made from, runs which it does not list: the output of a merge
+    /// that is under way, and runs that have been replaced and are still being read.
+    pub fn unlisted_files(&self) -> Result<Vec<String>> {
+        let (layers, mut names) = (self.layers(), self.disk.list(&self.dir)?);
+        let listed = BTreeSet::from_iter(layers.runs.pieces().map(|piece| piece.number()));
+        names.retain(|name| number_of(name).is_some_and(|number| !listed.contains(&number)));
+        Ok(names)
+    }
+
     /// The files from before the last sweep or erasure that have been replaced, and are still in the folder.
     pub fn unpurged_files(&self) -> Result<Vec<String>> {
-        let (layers, names) = (self.layers(), self.disk.list(&self.dir)?);
-        let is_replaced = |number: u64| {
-            number < layers.purged.first_clean_number && layers.runs.pieces().all(|it| it.number() != number)
-        };
-        let number_of = |name: &str| name.split('.').next()?.parse().ok();
-        let left = names.into_iter().filter(|name| number_of(name).is_some_and(is_replaced));
+        let first_clean = self.layers().purged.first_clean_number;
+        let is_old = |name: &String| number_of(name).is_some_and(|number| number < first_clean);
+        let left = self.unlisted_files()?.into_iter().filter(is_old);
         Ok(left.map(|name| format!("{}/{name}", self.dir)).collect())
     }
+}
+
+/// That of the run which the file `name` is, or is made from.
+fn number_of(name: &str) -> Option<u64> {
+    name.split('.').next()?.parse().ok()
 }

@@ -155,13 +155,13 @@ pub fn for_each_term_in(file: File, adopted_at: Commit, cache: &Cache, visit: Te
     }
 }
 
-/// Whether `file` is of an ordering, and an entry that can be read there has `id`. This blocks.
-pub fn has_entry_with(file: File, id: Id, cache: &Cache) -> bool {
+/// Whether `file` is of an ordering, and an entry that can be read there has all of `ids`. This blocks.
+pub fn has_entry_with(file: File, ids: &[Id], cache: &Cache) -> bool {
     let Ok(Piece::Index(run)) = Piece::of_file(file, 0, 0, None, cache) else { return false };
     run.table.readable_blocks().any(|(block, _)| {
         let mut entries = Vec::new();
         block.read_all(Some(0), &mut Default::default(), &mut entries);
-        entries.iter().any(|entry| entry.columns.contains(&id.0))
+        entries.iter().any(|entry| ids.iter().all(|id| entry.columns.contains(&id.0)))
     })
 }
 

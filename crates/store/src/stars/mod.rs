@@ -56,7 +56,7 @@ struct StarFileRoot {
 
 struct StarFile {
     name: String,
-    /// It has no term that was erased by this commit.
+    /// It shows no triple that was deleted by this commit.
     begun_at: Commit,
     subjects: Range<Id>,
     table: Table<TermBlock>,

@@ -4,13 +4,13 @@
 //! no file, or if its triples have changed by a good part. New subjects have the highest ids, so that is mostly the last one.
 //!
 //! A file is created before any of its text is read, and its name has the commit that the store had then. So a purge can tell from
-//! the folder alone whether any file, finished or not, may have a term that it has erased.
+//! the folder alone whether any file, finished or not, may show a triple that it has removed.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use hexad_model::{Commit, Epoch, Error, Id, Order, Result};
+use hexad_model::{Commit, Epoch, Error, Id, Order, Purge, Result, Vintage};
 
 use super::build::StarWriter;
 use super::{StarFile, Stars};
@@ -26,8 +26,8 @@ const ENTRIES_PER_CHURN: u64 = 4;
 #[derive(Clone, Copy)]
 pub struct StarRules {
     pub epoch: Epoch,
-    /// The last erasure. No file from before it is kept.
-    pub erased_at: Commit,
+    /// No file from before it is kept.
+    pub purge: Purge,
     /// Files are removed until the disk has so much free, and none is begun unless it has a third more.
     pub spare_bytes: u64,
 }
@@ -66,19 +66,20 @@ fn entries_of(snapshot: &Snapshot, subjects: Range<Id>) -> Result<u64> {
 }
 
 impl ShardStore {
-    /// The path of a star file, if the folder has one, that may hold a term that was erased by this commit.
-    pub fn unpurged_star_file(&self, erased_at: Commit) -> Result<Option<String>> {
+    /// The path of a star file, if the folder has one, that is from before `purge`.
+    pub fn unpurged_star_file(&self, purge: Purge) -> Result<Option<String>> {
         let old = self
             .disk
             .list(&self.dir)?
             .into_iter()
-            .find(|name| begun_at(name).is_some_and(|it| it < erased_at));
+            .find(|name| begun_at(name).is_some_and(|it| purge.outdates(Vintage::Triples(it))));
         Ok(old.map(|name| format!("{}/{name}", self.dir)))
     }
 
     /// Opens the files that an earlier process has left, removes those that must go, and finds out what is due.
     pub fn review_star_files(&self, upkeep: &mut StarUpkeep, rules: StarRules) -> Result<()> {
-        upkeep.build.take_if(|build| build.begun_at < rules.erased_at);
+        let is_outdated = |begun_at| rules.purge.outdates(Vintage::Triples(begun_at));
+        upkeep.build.take_if(|build| is_outdated(build.begun_at));
         let (mut files, names) = (Vec::clone(&self.stars.list()), self.disk.list(&self.dir)?);
         if !std::mem::replace(&mut upkeep.has_opened_files, true) {
             files = names.iter().filter_map(|name| self.open_star_file(name, rules.epoch).ok()).collect();
@@ -87,7 +88,7 @@ impl ShardStore {
             files.dedup_by(|next, kept| next.subjects.start < kept.subjects.end);
         }
         files.retain(|file| {
-            file.begun_at >= rules.erased_at && !file.is_damaged.load(Relaxed) && names.contains(&file.name)
+            !is_outdated(file.begun_at) && !file.is_damaged.load(Relaxed) && names.contains(&file.name)
         });
         let mut free_bytes = self.disk.free_bytes()?;
         upkeep.build.take_if(|_| free_bytes < rules.spare_bytes);

@@ -1,6 +1,6 @@
 //! Star files: what they give is right, and they are gone whenever it might not be.
 
-use hexad_model::{Epoch, Id, Quad, RandomId, ShardChanges, Side, TermKind, TermList, TermRef};
+use hexad_model::{Epoch, Id, Purge, Quad, RandomId, ShardChanges, Side, TermKind, TermList, TermRef};
 use hexad_runtime::Env;
 use hexad_runtime::sim::{self, World};
 use hexad_store::{Cache, ShardStore, StarRules, StarUpkeep};
@@ -10,7 +10,7 @@ use crate::model::WHOLE;
 const SUBJECTS: u64 = 300;
 
 fn rules() -> StarRules {
-    StarRules { epoch: Epoch::first(RandomId::default()), erased_at: 0, spare_bytes: 0 }
+    StarRules { epoch: Epoch::first(RandomId::default()), purge: Purge::default(), spare_bytes: 0 }
 }
 
 fn open(env: &Env) -> ShardStore {
@@ -110,10 +110,18 @@ fn a_purge_sees_and_removes_a_file_whose_text_has_yet_to_come() {
         store.review_star_files(&mut upkeep, rules()).unwrap();
         store.next_stars(&mut upkeep, 500).unwrap().unwrap();
         assert_eq!(
-            [1, 2].map(|erased_at| store.unpurged_star_file(erased_at).unwrap().is_some()),
+            [1, 2].map(|began_at| store
+                .unpurged_star_file(Purge { began_at, ..Purge::default() })
+                .unwrap()
+                .is_some()),
             [false, true]
         );
-        store.review_star_files(&mut upkeep, StarRules { erased_at: 2, ..rules() }).unwrap();
+        store
+            .review_star_files(
+                &mut upkeep,
+                StarRules { purge: Purge { began_at: 2, ..Purge::default() }, ..rules() },
+            )
+            .unwrap();
         assert_eq!(files(&world), 0);
     });
 }
