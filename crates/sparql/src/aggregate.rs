@@ -6,9 +6,10 @@
 
 use std::cmp::Ordering;
 
-use hexad_model::{Error, Id, Inline, Result, Term, TermRef};
+use hexad_model::{Error, Format, Id, Inline, Result, Term, TermParts, TermRef};
 use serde::{Deserialize, Serialize};
 use spargebra::algebra::AggregateFunction;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::exact_sum::ExactSum;
 use crate::float_sum::FloatSum;
@@ -31,6 +32,11 @@ pub enum AggregateKind {
     /// `SUM` and `AVG` as they are [computed](Self::exact).
     ExactSum,
     ExactAvg,
+    /// What is computed for `Min`, `Max` and `LeastSample` from format 18 on. Between equal values, such as `0` and `-0`,
+    /// their terms decide. Ids would not do: a computed value has none, or gets one in the order of arrival.
+    MinByTerm,
+    MaxByTerm,
+    LeastSampleByTerm,
 }
 
 impl AggregateKind {
@@ -52,8 +58,11 @@ impl AggregateKind {
     }
 
     /// The way to compute it that does not depend on the order of the rows.
-    pub fn exact(&self) -> Self {
+    pub fn exact(&self, format: Format) -> Self {
         match self {
+            Self::Min if format >= Format::V18 => Self::MinByTerm,
+            Self::Max if format >= Format::V18 => Self::MaxByTerm,
+            Self::LeastSample if format >= Format::V18 => Self::LeastSampleByTerm,
             Self::Sum => Self::ExactSum,
             Self::Avg => Self::ExactAvg,
             _ => self.clone(),
@@ -88,6 +97,9 @@ enum State {
         key: Vec<u8>,
         is_max: bool,
         skips_unbound: bool,
+        /// Only one that takes values needs to know, and none that is sent does.
+        #[serde(skip)]
+        is_by_term: bool,
     },
     Sample(Kept),
     /// Each value so far, and a separator after each.
@@ -165,6 +177,7 @@ impl Kept {
 
 impl Accumulator {
     pub fn new(kind: &AggregateKind) -> Self {
+        use AggregateKind as K;
         Self(match kind {
             AggregateKind::Count => State::Count(0),
             AggregateKind::Sum | AggregateKind::Avg => State::Total {
@@ -179,12 +192,15 @@ impl Accumulator {
                 count: 0,
                 is_average: *kind == AggregateKind::ExactAvg,
             },
-            AggregateKind::Min | AggregateKind::Max | AggregateKind::LeastSample => State::Extreme {
-                best: Kept::default(),
-                key: Vec::new(),
-                is_max: *kind == AggregateKind::Max,
-                skips_unbound: *kind == AggregateKind::LeastSample,
-            },
+            K::Min | K::Max | K::LeastSample | K::MinByTerm | K::MaxByTerm | K::LeastSampleByTerm => {
+                State::Extreme {
+                    best: Kept::default(),
+                    key: Vec::new(),
+                    is_max: matches!(kind, K::Max | K::MaxByTerm),
+                    skips_unbound: matches!(kind, K::LeastSample | K::LeastSampleByTerm),
+                    is_by_term: matches!(kind, K::MinByTerm | K::MaxByTerm | K::LeastSampleByTerm),
+                }
+            }
             AggregateKind::Sample => State::Sample(Kept::default()),
             AggregateKind::GroupConcat { separator } => {
                 State::Concat { text: String::new(), separator: separator.clone() }
@@ -211,10 +227,16 @@ impl Accumulator {
                 if ordinal(id)
                     .zip(ordinal(best.id))
                     .is_some_and(|(new, old)| if *is_max { new < old } else { new > old }) => {}
-            State::Extreme { best, key, is_max, .. } => {
+            State::Extreme { best, key, is_max, is_by_term, .. } => {
                 // The candidate's key goes after the best one, to share its allocation.
                 let best_bytes = key.len();
                 sort_key(id, term, key);
+                // Only typed literals have several spellings, and the id of an inline one is its spelling.
+                if let Some(term) = term.filter(|_| *is_by_term && !id.is_inline())
+                    && matches!(term.parts(), TermParts::Typed { .. })
+                {
+                    key.extend(xxh3_64(term.encoded().as_bytes()).to_be_bytes());
+                }
                 if is_better((&key[best_bytes..], id), (&key[..best_bytes], best.id), *is_max) {
                     key.drain(..best_bytes);
                     *best = Kept::new(id, term);
@@ -401,7 +423,7 @@ impl Accumulator {
     }
 }
 
-/// Ties go by id, so that the result does not depend on the order in which rows arrive.
+/// Ties of the keys go by id.
 fn is_better(candidate: (&[u8], Id), best: (&[u8], Id), is_max: bool) -> bool {
     !best.1.is_bound() || candidate.cmp(&best) == if is_max { Ordering::Greater } else { Ordering::Less }
 }

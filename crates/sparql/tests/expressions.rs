@@ -517,7 +517,7 @@ fn aggregates_give_the_same_however_the_rows_are_split() {
         (AggregateKind::Sample, &[("?none", 1), ("7", 1), ("?none", 1)], "7 integer"),
         (concat, &[("'a'@en", 2), ("''", 1), ("1", 1)], "\"a|a||1\""),
     ];
-    let newest = cases.clone().map(|(kind, rows, it)| (kind.exact(), rows, it));
+    let newest = cases.clone().map(|(kind, rows, it)| (kind.exact(hexad_model::Format::NEWEST), rows, it));
     for (kind, rows, expected) in cases.into_iter().chain(newest) {
         for split in 0..=rows.len() {
             let mut halves = [Accumulator::new(&kind), Accumulator::new(&kind)];

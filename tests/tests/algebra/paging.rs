@@ -207,6 +207,36 @@ fn pages_agree_on_what_the_standard_leaves_open() {
     }
 }
 
+/// Each plan, and each entry node, has the rows arrive in another order.
+#[test]
+fn no_aggregate_depends_on_the_order_of_arrival() {
+    let cluster = start(scrambled(), ITEMS);
+    let zero = "ROUND((?w - 0.25e0) / 2)";
+    let noon = "xsd:dateTime(CONCAT('2020-01-01T1', STR(?d), ':00:00+0', STR(?d), ':00'))";
+    let mut queries = Vec::new();
+    for (function, value) in ["MIN", "MAX", "SAMPLE"].into_iter().flat_map(|it| [(it, zero), (it, noon)]) {
+        let rows = "?s <next> ?t ; <weight> ?w ; <digit> ?d";
+        let key = "GROUP BY (UCASE(STR(?t)) AS ?name)";
+        queries.push(format!("SELECT ?name ({function}({value}) AS ?x) {{ {rows} }} {key}"));
+        queries.push(format!("SELECT ?name ({function}(?v) AS ?x) {{ {rows} BIND({value} AS ?v) }} {key}"));
+    }
+    for slice in ["", "LIMIT 700"] {
+        queries.push(format!(
+            "SELECT ?name (GROUP_CONCAT(?w) AS ?all) {{
+               {{ SELECT ?t {{ ?s <next> ?t . ?u <next> ?t ; <kind> ?k FILTER(?k != <k1>) }} ORDER BY ?t {slice} }}
+               ?v <next> ?t ; <weight> ?w
+             }} GROUP BY (UCASE(STR(?t)) AS ?name)"
+        ));
+    }
+    for query in &queries {
+        let whole = lines(&cluster, 2, &format!("{query} OFFSET 0"));
+        assert!(whole.len() > 2 * PAGES, "{query}");
+        for _ in 0..2 {
+            assert!(pages(&cluster, query, whole.len(), "OFFSET 0") == whole, "{query}");
+        }
+    }
+}
+
 #[test]
 fn a_random_column_does_not_move_its_row() {
     let cluster = start(scrambled(), ITEMS);

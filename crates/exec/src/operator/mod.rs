@@ -91,6 +91,7 @@ fn add_operators<'a>(
         Op::Slice { offset, limit } => reshape::slice(*offset, *limit),
         Op::SliceEach { partition, offset, limit } => reshape::slice_each(partition, *offset, *limit),
         Op::Number(var) => reshape::number(*var),
+        Op::NumberKeys(var) => reshape::number_keys(*var),
         Op::Truncate(rows) => reshape::truncate(site, *rows),
         Op::Enough(rows) => reshape::enough(*rows),
         Op::Least(rows) => {

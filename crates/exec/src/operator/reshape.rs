@@ -129,6 +129,21 @@ pub(super) fn number<'a>(var: Var) -> BoxOperator<'a> {
     })
 }
 
+/// Rows with one key get one number, however they have been merged into weights on their way.
+pub(super) fn number_keys<'a>(var: Var) -> BoxOperator<'a> {
+    let (mut rank, mut key) = (0, Vec::new());
+    map(move |batch| {
+        let ids = Vec::from_iter((0..batch.len).map(|row| {
+            if batch.note(row) != key {
+                rank += 1;
+                batch.note(row).clone_into(&mut key);
+            }
+            Inline::Integer(rank).id().expect("no task has so many rows")
+        }));
+        batch.bind([(var, ids)])
+    })
+}
+
 pub(super) fn truncate(site: &dyn Site, rows_max: u64) -> BoxOperator<'_> {
     // It takes one row more to tell that anything was cut off.
     until_none_left(rows_max.saturating_add(1), move |batch, left| {

@@ -102,6 +102,8 @@ pub(crate) enum Op {
     RankByText(TextRanking),
     /// A join with another endpoint's solutions. An answer that may be cut fails.
     StrictCall(Call),
+    /// Binds the variable to the rank of each row's note among the sorted notes. It came with format 18.
+    NumberKeys(Var),
 }
 
 /// The starts of two sort keys. A key is within them unless it differs from one and is beyond it, so an empty one bounds nothing.
@@ -268,6 +270,7 @@ impl Op {
             | Self::Slice { .. }
             | Self::SliceEach { .. }
             | Self::Number(_)
+            | Self::NumberKeys(_)
             | Self::Truncate(_)
             | Self::Enough(_)
             | Self::Least(_)

@@ -109,7 +109,7 @@ impl Describer<'_> {
             Op::Sort => "sort".into(),
             Op::Slice { .. } => "slice".into(),
             Op::SliceEach { partition, .. } => format!("slice for each {}", self.vars_text(partition)),
-            Op::Number(_) => "number the rows".into(),
+            Op::Number(_) | Op::NumberKeys(_) => "number the rows".into(),
             Op::Truncate(rows) => format!("stop after {rows} rows"),
             Op::Enough(rows) => format!("stop after the batch with row {rows}"),
             Op::Least(rows) => format!("sort, and keep the first {rows}"),

@@ -4,7 +4,7 @@
 //! projects. All rows go through it together, so those variables, `outer`, partition every operator here: they are
 //! further keys of a grouping and of `DISTINCT`, and a `LIMIT` counts within each combination of them.
 
-use hexad_model::Result;
+use hexad_model::{Format, Result};
 use hexad_plan::{Aggregate, ConcatOrder, Plan, Select, SortKey, Var, VarSet, rank_order};
 use hexad_sparql::{Accumulator, AggregateKind, Expr};
 
@@ -63,13 +63,14 @@ impl Planner<'_> {
         };
         let fragment = self.join(seed, input, &required).await?;
 
+        let format = self.layout.format;
         let fold = |is_fed: &dyn Fn(&Aggregate) -> bool| {
             let function = |aggregate: &Aggregate| {
                 let Aggregate { var, kind, argument, .. } = aggregate;
                 let fed = is_fed(aggregate);
                 Function {
                     var: *var,
-                    kind: kind.exact(),
+                    kind: kind.exact(format),
                     argument: argument.as_ref().filter(|_| fed).cloned(),
                     fed,
                 }
@@ -188,18 +189,27 @@ impl Planner<'_> {
         if !select.is_positional() {
             return self.solutions(seed, select, None, &outer).await;
         }
-        let fragment = if outer.is_empty() {
+        let (fragment, mut ops) = if outer.is_empty() {
             let fragment = self.select_at(select, self.receivers(1.0)[0]).await?;
             let rows = fragment.rows.min(select.limit.unwrap_or(u64::MAX) as f64);
-            final_ops(select).into_iter().fold(Fragment { rows, ..fragment }, Fragment::then)
+            (Fragment { rows, ..fragment }, final_ops(select))
         } else {
             let solutions = self.solutions(seed, select, None, &outer).await?;
             let slice =
                 Op::SliceEach { partition: outer.to_vec(), offset: select.offset, limit: select.limit };
-            self.gather(solutions, &outer).await?.then(Op::Sort).then(slice)
+            (self.gather(solutions, &outer).await?, vec![Op::Sort, slice])
         };
-        let Some(rank) = select.rank else { return Ok(fragment) };
-        Ok(fragment.binds(&VarSet::of(rank), &VarSet::of(rank)).then(Op::Number(rank)))
+        match select.rank {
+            // The slice, which is last, drops the sort keys.
+            Some(rank) if self.layout.format >= Format::V18 => {
+                ops.insert(ops.len() - 1, Op::NumberKeys(rank))
+            }
+            Some(rank) => ops.push(Op::Number(rank)),
+            None => {}
+        }
+        let (fragment, rank) =
+            (ops.into_iter().fold(fragment, Fragment::then), VarSet::from_iter(select.rank));
+        Ok(fragment.binds(&rank, &rank))
     }
 
     pub(super) async fn send_solutions(

@@ -36,6 +36,9 @@ impl Function {
                 AggregateKind::Min
                     | AggregateKind::Max
                     | AggregateKind::LeastSample
+                    | AggregateKind::MinByTerm
+                    | AggregateKind::MaxByTerm
+                    | AggregateKind::LeastSampleByTerm
                     | AggregateKind::GroupConcat { .. }
             )
     }
@@ -44,9 +47,13 @@ impl Function {
     fn copied_bytes(&self, term: Option<TermRef<'_>>, times: u64) -> usize {
         let text_bytes = term.map_or(INLINE_TEXT_BYTES_MAX, |term| term.encoded().len());
         match &self.kind {
-            AggregateKind::Min | AggregateKind::Max | AggregateKind::Sample | AggregateKind::LeastSample => {
-                text_bytes
-            }
+            AggregateKind::Min
+            | AggregateKind::Max
+            | AggregateKind::Sample
+            | AggregateKind::LeastSample
+            | AggregateKind::MinByTerm
+            | AggregateKind::MaxByTerm
+            | AggregateKind::LeastSampleByTerm => text_bytes,
             AggregateKind::GroupConcat { separator } => {
                 (text_bytes + separator.len()).saturating_mul(times as usize).min(STRING_BYTES_MAX)
             }
@@ -328,7 +335,13 @@ impl<'a> Groups<'a> {
                 };
                 let reader = Reader::new(vars).starting_at(position.row);
                 let masked = match (expr, &function.kind) {
-                    (Expr::Column(var), AggregateKind::Min | AggregateKind::Max) => {
+                    (
+                        Expr::Column(var),
+                        AggregateKind::Min
+                        | AggregateKind::Max
+                        | AggregateKind::MinByTerm
+                        | AggregateKind::MaxByTerm,
+                    ) => {
                         let slot = |row: usize| groups[row] as usize * width + position.function;
                         self.without_losers(site, batch, *var, slot)?
                     }
