@@ -477,3 +477,31 @@ fn a_load_that_begins_during_a_cold_start_says_that_it_waits_and_then_commits() 
     finish(load, 0);
     assert_eq!(count(&cluster, 3, "?s ?p ?o"), 10);
 }
+
+#[test]
+fn a_load_fails_if_its_temporary_files_change() {
+    use std::os::unix::fs::FileExt;
+
+    let (cluster, folder) = (cluster(), tempfile::tempdir().unwrap());
+    for round in 0..4 {
+        let mut load = hexad();
+        load.args(["load", "--memory=4MiB", "--threads=1", "--endpoint", cluster.url(1), "--temp-dir"]);
+        let mut load = load.arg(folder.path()).stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        load.stdin.as_mut().unwrap().write_all(links(100_000).as_bytes()).unwrap();
+        let large_files = || {
+            let open =
+                std::fs::read_dir(format!("/proc/{}/fd", load.id())).unwrap().flatten().map(|it| it.path());
+            let temporary =
+                open.filter(|path| path.read_link().is_ok_and(|it| it.starts_with(folder.path())));
+            Vec::from_iter(temporary.filter(|path| path.metadata().is_ok_and(|it| it.len() > 100_000)))
+        };
+        wait_until("its terms and quads are on disk", || large_files().len() >= 2);
+        let file = std::fs::File::options().read(true).write(true).open(&large_files()[round % 2]).unwrap();
+        let (place, mut byte) = (4000 + 4 * round as u64, [0]);
+        file.read_exact_at(&mut byte, place).unwrap();
+        file.write_all_at(&[byte[0] ^ 1], place).unwrap();
+        let said = finish(load, 1);
+        assert!(said.contains("--temp-dir") && said.contains("other bytes"), "{said}");
+    }
+    assert_eq!(count(&cluster, 1, "?s ?p ?o"), 0);
+}

@@ -621,6 +621,45 @@ fn tables_are_loaded_through_a_mapping_with_every_guard_of_a_release() {
 }
 
 #[test]
+fn a_lenient_load_counts_a_tables_rows_and_not_their_statements() {
+    let (cluster, folder) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    let template = String::from_iter((0..20).map(|n| format!("?s <urn:p{n}> ?n . ")));
+    let text = format!("CONSTRUCT {{ {template} }} {{ BIND(IRI(CONCAT('urn:', ?id)) AS ?s) }}");
+    let mapping = &format!("--mapping={}", write(folder.path(), "mapping.rq", text));
+    let table = |bad: usize| {
+        let rows = (0..1000).map(|row| format!("{row},1{}\n", if row < bad { ",surplus" } else { "" }));
+        write(folder.path(), "a.csv", format!("id,n\n{}", String::from_iter(rows)))
+    };
+    assert!(load(&cluster, &[mapping, "--lenient", &table(600)], 1).contains("600 of its 1000 rows"));
+    load(&cluster, &[mapping, "--lenient", &table(100)], 0);
+}
+
+#[test]
+fn a_folder_whose_files_may_hold_deleted_or_unfinished_rows_is_refused() {
+    let cluster = Cluster::start(1);
+    let mapping =
+        &format!("--mapping={}", write(cluster.dir(), "m.rq", "CONSTRUCT { <urn:s> <urn:p> ?n } {}"));
+    let with = |name: &str, status| {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::create_dir_all(folder.path().join(name).parent().unwrap()).unwrap();
+        write(folder.path(), name, "n\n2\n");
+        write(folder.path(), "part-0.csv", "n\n1\n");
+        load(&cluster, &[mapping, folder.path().to_str().unwrap()], status)
+    };
+    for name in [
+        "_temporary/0/part-1.csv",
+        "_delta_log/0.json",
+        ".hoodie/1.commit",
+        "metadata/v1.metadata.json",
+        "_committed_1",
+    ] {
+        assert!(with(name, 1).contains("deleted or unfinished"), "{name}");
+    }
+    with("_SUCCESS", 0);
+    with("_year=2020/part-1.csv", 0);
+}
+
+#[test]
 fn a_file_is_known_by_its_start_whatever_its_name_says() {
     let (cluster, folder) = (Cluster::start(1), tempfile::tempdir().unwrap());
     let turtle = "# Genes\n@prefix : <urn:> . :a :p 1 .";

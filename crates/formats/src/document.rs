@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::io::Read;
 
-use hexad_model::{Error, Result, TermParts, rdf_1_2};
+use hexad_model::{BlankLabels, Error, Result, TermParts, rdf_1_2};
 use oxiri::Iri;
 use oxrdf::{GraphNameRef, Quad};
 use oxrdfio::RdfFormat;
@@ -112,8 +112,8 @@ pub enum BlankNodes {
 pub struct Document {
     format: RdfFormat,
     base: Option<Iri<String>>,
-    /// Goes before every blank node label. It is empty for a backup, whose labels are kept.
-    blank_prefix: String,
+    /// A backup has none, since its labels are kept.
+    labels: Option<BlankLabels>,
     is_backup: bool,
     is_format_a_guess: bool,
 }
@@ -125,18 +125,12 @@ impl Document {
             Iri::parse(base.to_owned())
                 .map_err(|error| Error::Invalid(format!("the base {base} is not an IRI: {error}")))
         };
-        let blank_prefix = match blank_nodes {
-            BlankNodes::Fresh(random) => format!("b{:020x}_", random & ((1 << 80) - 1)),
-            BlankNodes::Restored => String::new(),
+        let labels = match blank_nodes {
+            BlankNodes::Fresh(random) => Some(BlankLabels::new(random)),
+            BlankNodes::Restored => None,
         };
         let is_backup = blank_nodes == BlankNodes::Restored;
-        Ok(Self {
-            format,
-            base: base.map(parse).transpose()?,
-            blank_prefix,
-            is_backup,
-            is_format_a_guess: false,
-        })
+        Ok(Self { format, base: base.map(parse).transpose()?, labels, is_backup, is_format_a_guess: false })
     }
 
     /// For a name such as `.owl`, which publishers give to any syntax: the text's own start overrules the format.
@@ -195,7 +189,7 @@ impl Document {
             foreign::refuse_wide_encoding(&start)?;
         }
         let text = WithoutHoles::new(start.as_slice().chain(text));
-        let mut sink = Scoped { prefix: &self.blank_prefix, sink };
+        let mut sink = Scoped { labels: self.labels, sink };
         let (meter, base) = (Meter::new(&mut sink), self.base.clone());
         match format {
             RdfFormat::Turtle => turtle::read(text, base, false, meter),
@@ -210,7 +204,7 @@ impl Document {
 
     /// Reads some lines of N-Triples or N-Quads. Blocks may be read in any order, and on any thread.
     pub fn read_block(&self, block: &Block, sink: &mut impl Sink) -> Result<()> {
-        let sink = &mut Scoped { prefix: &self.blank_prefix, sink };
+        let sink = &mut Scoped { labels: self.labels, sink };
         let bytes = &block.text[..];
         // A strict reader finds this too, after any earlier error.
         if sink.is_lenient() && is_cut_off(bytes) {
@@ -297,29 +291,18 @@ fn ends_with_final_dot(line: &[u8]) -> bool {
     closer.is_none() && line.trim_ascii_end().ends_with(b".")
 }
 
-/// Puts a document's prefix before the labels of its blank nodes, and escapes all but their ASCII letters, digits
-/// and underscores. Syntaxes differ in the labels that they allow, and so do clients' parsers.
+/// Gives a document's blank nodes labels of their own.
 struct Scoped<'a, S> {
-    prefix: &'a str,
+    labels: Option<BlankLabels>,
     sink: &'a mut S,
 }
 
 impl<S> Scoped<'_, S> {
     #[inline]
     fn scoped<'t>(&self, term: TermParts<'t>, buffer: &'t mut String) -> TermParts<'t> {
-        let TermParts::Blank(label) = term else { return term };
-        if self.prefix.is_empty() {
-            return term;
-        }
-        buffer.reserve(self.prefix.len() + label.len());
-        buffer.push_str(self.prefix);
-        for byte in label.bytes() {
-            if byte.is_ascii_alphanumeric() || byte == b'_' {
-                buffer.push(byte.into());
-            } else {
-                write!(buffer, "-{byte:02x}").expect("a string takes any text");
-            }
-        }
+        let (TermParts::Blank(label), Some(labels)) = (term, &self.labels) else { return term };
+        buffer.reserve(BlankLabels::LABEL_BYTES);
+        write!(buffer, "{}", labels.of(label.as_bytes())).expect("a string takes any text");
         TermParts::Blank(buffer)
     }
 }

@@ -14,6 +14,7 @@ pub const DUMP_BEGINS: &str = "# hexad dump begins\n";
 pub const DUMP_CONTINUES: &str = "# hexad dump continues\n";
 const BACKUP_PREFIX: &str = "# hexad dump of backup ";
 const COMMIT_PREFIX: &str = "# hexad dump of commit ";
+const CHECKSUM_PREFIX: &str = "# hexad dump has the checksum ";
 const END_PREFIX: &str = "# hexad dump ends after ";
 const END_SUFFIX: &str = " quads";
 /// More than any mark has.
@@ -32,6 +33,11 @@ pub fn dump_of_backup(id: u64) -> String {
 /// The second line of a dump in a file.
 pub fn dump_of_commit(commit: CommitNumber) -> String {
     format!("{COMMIT_PREFIX}{commit}\n")
+}
+
+/// The line before the last of a dump in a file, unless it has no quads. `checksum` covers the lines before it.
+pub fn dump_checksum(checksum: u64) -> String {
+    format!("{CHECKSUM_PREFIX}{checksum:016x}\n")
 }
 
 /// What the first lines of a dump say of it.
@@ -83,7 +89,7 @@ impl DumpMarks {
         } else if let Some(quads) = quads_in_ending(line) {
             self.endings += 1;
             self.quads_promised = self.quads_promised.saturating_add(quads);
-        } else if !line.starts_with(COMMIT_PREFIX.as_bytes()) {
+        } else if ![COMMIT_PREFIX, CHECKSUM_PREFIX].iter().any(|prefix| line.starts_with(prefix.as_bytes())) {
             return false;
         }
         true
@@ -230,7 +236,7 @@ mod tests {
     }
 
     fn dump() -> String {
-        [DUMP_BEGINS, &dump_of_commit(CommitNumber(7)), QUAD, QUAD, &dump_ends(2)].concat()
+        [DUMP_BEGINS, &dump_of_commit(CommitNumber(7)), QUAD, QUAD, &dump_checksum(1), &dump_ends(2)].concat()
     }
 
     #[test]

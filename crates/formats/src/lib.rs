@@ -44,7 +44,9 @@ mod xml_results;
 
 pub use compression::{decompress, decompress_reserving, extension, format_of_name, is_compressed};
 pub use document::{BlankNodes, Document, RemoteContext, Sink, table_text};
-pub use dump_marks::{DUMP_BEGINS, DUMP_CONTINUES, DumpHead, dump_ends, dump_of_backup, dump_of_commit};
+pub use dump_marks::{
+    DUMP_BEGINS, DUMP_CONTINUES, DumpHead, dump_checksum, dump_ends, dump_of_backup, dump_of_commit,
+};
 pub use file_version::FileVersion;
 pub use foreign::refuse_by_name;
 pub use holes::refuse_hole_in_update;

@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 
 use hexad_formats::{BlankNodes, Document, Sink, decompress, in_declared_charset};
-use hexad_model::{Error, Result, TermParts};
+use hexad_model::{BlankLabels, Error, Result, TermParts};
 use oxrdfio::RdfFormat;
 
 #[derive(Default)]
@@ -14,7 +14,10 @@ impl Sink for Lines {
         let terms = triple.into_iter().chain(graph).inspect(|term| term.check().unwrap());
         let line = terms.map(|term| term.to_rdf().to_string()).collect::<Vec<_>>().join(" ");
         let line = line.replace("http://www.w3.org/1999/02/22-rdf-syntax-ns#", "rdf:");
-        self.0.push(line.replace("_:b00000000000000000000_", "_:"));
+        let named = |line: String, name: &str| {
+            line.replace(&BlankLabels::new(0).of(name.as_bytes()).to_string(), name)
+        };
+        self.0.push(["1", "2", "a."].into_iter().fold(line, named));
         Ok(())
     }
 
@@ -124,9 +127,9 @@ fn collections_members_reification_and_type_attributes_give_their_triples() {
     let properties = "<e:p rdf:parseType='Collection'><e:C rdf:nodeID='a.'/></e:p>\
                       <rdf:li rdf:ID='i' rdf:type='e:T'/>";
     let expected = [
-        "_:a-2e <rdf:type> <e:C>",
+        "_:a. <rdf:type> <e:C>",
         "<e:s> <e:p> _:1",
-        "_:1 <rdf:first> _:a-2e",
+        "_:1 <rdf:first> _:a.",
         "_:1 <rdf:rest> <rdf:nil>",
         "<e:s> <rdf:_1> _:2",
         "<http://b/d/f#i> <rdf:type> <rdf:Statement>",

@@ -3,6 +3,7 @@
 
 mod answer;
 mod bands;
+mod blank_labels;
 mod change;
 mod commit_number;
 mod copies;
@@ -35,6 +36,7 @@ mod validity;
 
 pub use answer::AnswerRows;
 pub use bands::{Band, Bands};
+pub use blank_labels::BlankLabels;
 pub use change::{Commit, GraphTarget, ShardChanges};
 pub use commit_number::CommitNumber;
 pub use copies::{Copies, CopyCount, CopyNumber};

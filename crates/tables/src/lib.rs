@@ -11,7 +11,8 @@
 mod frame;
 mod mapping;
 mod read;
+mod seal;
 
 pub use frame::{CELL_END, FrameFormat, FrameWriter, Survey};
 pub use mapping::Mapping;
-pub use read::{Barren, PARQUET_MAGIC, Part, Quotes, Table, is_name_of_table};
+pub use read::{Barren, PARQUET_MAGIC, Part, Quotes, Table, Tally, is_name_of_table};

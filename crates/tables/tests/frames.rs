@@ -77,7 +77,7 @@ fn a_column_gets_the_type_that_holds_each_of_its_values() {
 #[test]
 fn a_column_stays_text_if_any_value_would_change() {
     let long = "9".repeat(39);
-    let cases: [(&str, &[&str]); 13] = [
+    let cases: [(&str, &[&str]); 15] = [
         ("string", &["0012", ""]),
         ("integer", &["1", "n/a"]),
         ("integer", &["1", &long]),
@@ -90,6 +90,8 @@ fn a_column_stays_text_if_any_value_would_change() {
         ("dateTime", &["2020-01-01T00:00:00", "2020-01-01T00:00:00Z"]),
         ("dateTime", &["2020-01-01T00:00:00.0000000001"]),
         ("dateTime", &["1500-01-01T00:00:00", "2020-01-01T00:00:00.000000001"]),
+        ("dateTime", &["0001-01-01T00:00:00+01:00"]),
+        ("dateTime", &["9999-12-31T23:59:59-05:00"]),
         ("time", &["12:00:00Z"]),
     ];
     for (datatype, values) in cases {

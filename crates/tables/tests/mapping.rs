@@ -1,16 +1,25 @@
 //! Tables as people save them, through mappings.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow_array::builder::{ListBuilder, StringBuilder};
 use arrow_array::{
-    ArrayRef, BinaryArray, BooleanArray, Date32Array, Decimal128Array, Float64Array, RecordBatch,
-    StringArray, TimestampMicrosecondArray, UInt64Array,
+    Array, ArrayRef, BinaryArray, BooleanArray, Date32Array, Date64Array, Decimal128Array,
+    DurationNanosecondArray, DurationSecondArray, FixedSizeBinaryArray, Float64Array, Int64Array,
+    RecordBatch, StringArray, Time32SecondArray, Time64MicrosecondArray, TimestampMicrosecondArray,
+    TimestampSecondArray, UInt64Array,
 };
+use arrow_schema::{Field, Schema};
 use hexad_formats::Sink;
-use hexad_model::{Error, Result, TermParts};
-use hexad_tables::{Barren, Mapping, Quotes, Table};
+use hexad_model::{AnswerRows, Error, Result, Term, TermParts};
+use hexad_tables::{Barren, CELL_END, FrameFormat, FrameWriter, Mapping, Quotes, Survey, Table};
 use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_writer::ArrowWriterOptions;
+use parquet::data_type::{Int96, Int96Type};
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::parser::parse_message_type;
+use parquet::schema::types::SchemaDescriptor;
 use proptest::prelude::*;
 
 #[derive(Debug, Default)]
@@ -49,8 +58,8 @@ fn mapping(text: &str) -> Result<Mapping> {
 fn drain(mut table: Table<'_>, mapping: &Mapping, is_lenient: bool) -> Result<Loaded> {
     let mut loaded = Loaded { is_lenient, ..Loaded::default() };
     while let Some(part) = table.next(|_| Ok(()))? {
-        let barren = part.map(mapping, &mut loaded)?;
-        loaded.barren.add(barren);
+        let tally = part.map(mapping, &mut loaded)?;
+        loaded.barren.add(tally.barren);
     }
     Ok(loaded)
 }
@@ -279,4 +288,218 @@ fn parquet_keeps_its_types_and_a_list_gives_each_item() {
 
     file.set_len(file.metadata().unwrap().len() - 1).unwrap();
     assert!(Table::parquet(file, &mapping).is_err_and(|error| error.to_string().contains("cut off")));
+}
+
+#[test]
+fn values_of_different_types_are_never_compared() {
+    let filtered = |test: &str| format!("CONSTRUCT {{ :s :p ?id }} {{ FILTER({test}) }}");
+    let table = "id,consent\na,0\nb,1\nc,\n";
+    for test in [
+        "?consent != 0",
+        "?consent = 1",
+        "?consent NOT IN (0, 9)",
+        "IF(?consent = 0, false, true)",
+        "!sameTerm(?consent, 0)",
+        "?consent != false",
+        "?consent != :refused",
+        "?consent != '0'@en",
+        "xsd:integer(?consent) != '0'",
+        "xsd:boolean(?consent) != 0",
+    ] {
+        refusal(table, &filtered(test), "line 2, column 2 (consent): an operator does not take");
+    }
+    for test in ["?consent", "!(!?consent)", "?consent && true", "IF(?consent, true, false)"] {
+        refusal(
+            table,
+            &filtered(test),
+            "line 2, column 2 (consent): \"0\" is text, and neither true nor false",
+        );
+    }
+    for test in [
+        "?consent != '0'",
+        "xsd:integer(?consent) != 0.0",
+        "xsd:boolean(?consent)",
+        "?consent NOT IN ('0', '9')",
+        "IRI(CONCAT('urn:', ?consent)) != :0",
+        "BOUND(?consent) && !sameTerm(?consent, '0')",
+    ] {
+        assert_eq!(triples(table, &filtered(test)), ["<s> <p> \"b\""], "{test}");
+    }
+}
+
+#[test]
+fn a_column_keeps_its_cell_where_an_optional_does_not_set_it() {
+    let values = |pattern: &str| {
+        let lines =
+            triples("lab,code\nA,e1\nB,e2\nC,e3\n", &format!("CONSTRUCT {{ :s :p ?code }} {{ {pattern} }}"));
+        Vec::from_iter(lines.iter().map(|line| line["<s> <p> ".len()..].replace('"', ""))).join(" ")
+    };
+    assert_eq!(values("OPTIONAL { FILTER(?lab = 'B') BIND(UCASE(?code) AS ?code) }"), "e1 E2 e3");
+    assert_eq!(values("OPTIONAL { FILTER(?lab = 'B') BIND('x' AS ?code) }"), "e1 x e3");
+    assert_eq!(values("OPTIONAL { FILTER(?lab = 'B') ?code apf:strSplit (?code 'e') }"), "e1 2 e3");
+    assert_eq!(
+        values("OPTIONAL { FILTER(?lab != 'A') OPTIONAL { FILTER(?lab = 'B') BIND('x' AS ?code) } }"),
+        "e1 x e3"
+    );
+    let new_name = "CONSTRUCT { :s :p ?new } { OPTIONAL { FILTER(?lab = 'B') BIND(?lab AS ?new) } }";
+    assert_eq!(triples("lab\nA\nB\n", new_name), ["<s> <p> \"B\""]);
+}
+
+#[test]
+fn every_heading_gives_a_variable_that_a_mapping_can_write() {
+    let text = "CONSTRUCT { :s :p ?Volume___l_, ?BMI__kg_m__, ?Größe } {}";
+    assert_eq!(triples("Volume (µl),BMI (kg/m²),Größe\n1,2,3\n", text).len(), 3);
+}
+
+/// A Parquet file of these fields, as the library writes them, or with this schema of Parquet's own and no note of Arrow's.
+fn parquet(columns: Vec<(Field, ArrayRef)>, own_schema: Option<&str>) -> std::fs::File {
+    let (fields, arrays): (Vec<_>, Vec<_>) = columns.into_iter().unzip();
+    let batch = RecordBatch::try_new(Arc::new(Schema::new(fields)), arrays).unwrap();
+    let mut options = ArrowWriterOptions::new().with_skip_arrow_metadata(own_schema.is_some());
+    if let Some(schema) = own_schema {
+        let schema = parse_message_type(&format!("message m {{ {schema}; }}")).unwrap();
+        options = options.with_parquet_schema(SchemaDescriptor::new(schema.into()));
+    }
+    let file = tempfile::tempfile().unwrap();
+    let mut writer = ArrowWriter::try_new_with_options(&file, batch.schema(), options).unwrap();
+    writer.write(&batch).unwrap();
+    writer.close().unwrap();
+    file
+}
+
+fn load_parquet(file: std::fs::File, text: &str) -> Result<Vec<String>> {
+    let mapping = mapping(text)?;
+    Ok(drain(Table::parquet(file, &mapping)?, &mapping, false)?.triples)
+}
+
+fn column(name: &str, array: impl Array + 'static) -> (Field, ArrayRef) {
+    (Field::new(name, array.data_type().clone(), true), Arc::new(array))
+}
+
+fn values_of(file: std::fs::File) -> String {
+    match load_parquet(file, "CONSTRUCT { :s :p ?v } {}") {
+        Ok(lines) => Vec::from_iter(lines.iter().map(|line| &line["<s> <p> ".len()..])).join(" "),
+        Err(error) => error.to_string(),
+    }
+}
+
+#[test]
+fn a_parquet_column_is_converted_exactly_or_refused_by_name() {
+    let read = |column, schema| values_of(parquet(vec![column], schema));
+    assert_eq!(
+        read(column("v", DurationSecondArray::from(vec![5400])), None),
+        "\"PT1H30M\"^^<dayTimeDuration>"
+    );
+    assert_eq!(
+        read(column("v", DurationNanosecondArray::from(vec![-1_500_000_001])), None),
+        "\"-PT1.500000001S\"^^<dayTimeDuration>"
+    );
+    let bytes = |bytes: &[u8]| column("v", BinaryArray::from(vec![bytes]));
+    assert_eq!(read(bytes(b"PLASMA"), Some("optional binary v (ENUM)")), "\"PLASMA\"");
+    let sixteen = || column("v", FixedSizeBinaryArray::try_from_iter([[0xab; 16]].into_iter()).unwrap());
+    assert_eq!(
+        read(sixteen(), Some("optional fixed_len_byte_array(16) v (UUID)")),
+        "\"abababab-abab-abab-abab-abababababab\""
+    );
+    let noon = || column("v", Time64MicrosecondArray::from(vec![43_200_000_000]));
+    assert_eq!(read(noon(), None), "\"12:00:00\"^^<time>");
+    assert_eq!(read(noon(), Some("optional int64 v (TIME(MICROS,true))")), "\"12:00:00Z\"^^<time>");
+
+    let (field, months) = column("v", Int64Array::from(vec![650]));
+    let period =
+        field.with_metadata(HashMap::from([("ARROW:extension:name".into(), "pandas.period".into())]));
+    for (column, schema, name) in [
+        ((period, months), None, "pandas.period"),
+        (column("v", Date64Array::from(vec![86_400_000])), None, "Date"),
+        (column("v", TimestampSecondArray::from(vec![1])), None, "Timestamp"),
+        (column("v", Time32SecondArray::from(vec![1])), None, "Time"),
+        (bytes(b"x"), Some("optional binary v (BSON)"), "Bson"),
+    ] {
+        let said = read(column, schema);
+        assert!(said.contains("the column \"v\"") && said.contains(name), "{said}");
+    }
+    assert!(read(bytes(b"\xff"), Some("optional binary v (ENUM)")).contains("row 1, column 1"));
+}
+
+#[test]
+fn timestamps_of_96_bits_keep_their_nanoseconds() {
+    let read = |days_and_nanoseconds: &[(u32, u32)]| {
+        let schema = parse_message_type("message m { required int96 v; }").unwrap();
+        let file = tempfile::tempfile().unwrap();
+        let mut writer = SerializedFileWriter::new(&file, schema.into(), Arc::default()).unwrap();
+        let mut group = writer.next_row_group().unwrap();
+        let mut column = group.next_column().unwrap().unwrap();
+        let values = days_and_nanoseconds.iter().map(|&(day, time)| Int96::from(vec![time, 0, day]));
+        column.typed::<Int96Type>().write_batch(&Vec::from_iter(values), None, None).unwrap();
+        column.close().unwrap();
+        group.close().unwrap();
+        writer.close().unwrap();
+        values_of(file)
+    };
+    assert_eq!(
+        read(&[(2_440_588, 1), (1_721_426, 1_001), (2_440_587, 5_000)]),
+        "\"1970-01-01T00:00:00.000000001\"^^<dateTime> \"0001-01-01T00:00:00.000001001\"^^<dateTime> \
+         \"1969-12-31T00:00:00.000005\"^^<dateTime>"
+    );
+}
+
+#[test]
+fn the_items_of_two_lists_are_never_paired() {
+    let list = |name, items: [&str; 2]| {
+        let mut list = ListBuilder::new(StringBuilder::new());
+        list.append_value(items.map(Some));
+        column(name, list.finish())
+    };
+    let read =
+        |text| load_parquet(parquet(vec![list("ion", ["Na", "K"]), list("level", ["140", "4"])], None), text);
+    for text in [
+        "CONSTRUCT { [] :ion ?ion; :level ?level } {}",
+        "CONSTRUCT { ?s :level ?level } { BIND(IRI(CONCAT('urn:', ?ion)) AS ?s) }",
+        "CONSTRUCT { :s :sodium ?level } { FILTER(?ion = 'Na') }",
+        "CONSTRUCT { :s :sodium ?x } { OPTIONAL { FILTER(?ion = 'Na') BIND(?level AS ?x) } }",
+    ] {
+        let said = read(text).unwrap_err().to_string();
+        assert!(said.contains("\"ion\" and \"level\" both have lists"), "{said}");
+    }
+    let apart = read("CONSTRUCT { :s :ion ?ion; :level ?level } {}").unwrap();
+    assert_eq!(std::collections::BTreeSet::from_iter(apart).len(), 4);
+}
+
+#[test]
+fn long_lists_are_decoded_a_few_rows_at_a_time() {
+    let mut list = ListBuilder::new(StringBuilder::new());
+    (0..100).for_each(|_| list.append_value([Some("x"); 20_000]));
+    let mapping = mapping("CONSTRUCT { :s :p ?v } {}").unwrap();
+    let mut table = Table::parquet(parquet(vec![column("v", list.finish())], None), &mapping).unwrap();
+    let parts = std::iter::from_fn(|| table.next(|_| Ok(())).unwrap());
+    assert!(parts.count() >= 50);
+}
+
+#[test]
+fn hexads_own_parquet_loads_exactly_or_not_at_all_whichever_byte_changes() {
+    let mut answer = AnswerRows::default();
+    let mut cells = Vec::new();
+    for row in 0..20 {
+        let term = Term::new(TermParts::Simple(&format!("value {row}")));
+        answer.cells.push(row);
+        answer.terms.push(term.as_ref());
+        answer.rows += 1;
+        cells.extend(term.as_ref().encoded().bytes().chain([CELL_END]));
+    }
+    let mut survey = Survey::new(&["v".into()]);
+    survey.add(&answer);
+    let mut writer = FrameWriter::new(survey, FrameFormat::Parquet, 1).unwrap();
+    let bytes = [writer.push(&cells).unwrap(), writer.finish().unwrap()].concat();
+    let read = |bytes: &[u8]| {
+        let mut file = tempfile::tempfile().unwrap();
+        std::io::Write::write_all(&mut file, bytes).unwrap();
+        load_parquet(file, "CONSTRUCT { :s :p ?v } {}")
+    };
+    let expected = read(&bytes).unwrap();
+    assert_eq!(expected.len(), 20);
+    for at in 0..bytes.len() {
+        let mut changed = bytes.clone();
+        changed[at] ^= 1;
+        assert!(read(&changed).ok().is_none_or(|triples| triples == expected), "byte {at}");
+    }
 }

@@ -1,6 +1,7 @@
 //! Each door is shut: no token, the wrong role, a revoked token, a page from another origin, a stranger on
 //! the peer port, and listening beyond loopback by mistake.
 
+mod blank_labels;
 mod commands;
 mod graphs;
 mod jwts;

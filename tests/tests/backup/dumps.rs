@@ -80,3 +80,13 @@ fn a_dump_keeps_one_to_which_something_was_appended() {
         assert!(dump_keeps(&cluster, path));
     }
 }
+
+#[test]
+fn a_dump_keeps_one_whose_values_were_edited() {
+    let (cluster, folder) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    let path = &folder.path().join("all.nq");
+    write(&cluster, 1);
+    assert!(!dump_keeps(&cluster, path));
+    fs::write(path, fs::read_to_string(path).unwrap().replace("<urn:a>", "<urn:b>")).unwrap();
+    assert_eq!([dump_keeps(&cluster, path), dump_keeps(&cluster, path)], [true, false]);
+}

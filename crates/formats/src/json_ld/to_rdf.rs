@@ -18,8 +18,6 @@ const RDF_JSON: &str = "http://www.w3.org/1999/02/22-rdf-syntax-ns#JSON";
 pub(super) const UNNAMED: &str = "_:#";
 /// With the copies that any text is given room for, this covers escapes of six bytes in a buffer that doubles.
 const CANONICAL_JSON_COPIES: usize = 3;
-/// A blank node's label is escaped on its way to the sink, in a buffer that doubles.
-const COPIES_OF_LABEL: usize = 8;
 
 /// What the pieces of a document have held so far.
 #[derive(Default)]
@@ -153,10 +151,6 @@ impl Walk<'_, '_, '_> {
             if link.is_reverse { [object, predicate, subject] } else { [subject, predicate, object] };
         let graph = link.graph.map(node_parts);
         self.tally.has_statements = true;
-        let labels = triple.into_iter().chain(graph).filter(|term| matches!(term, TermParts::Blank(_)));
-        self.context
-            .meter
-            .hold_briefly(COPIES_OF_LABEL * labels.map(TermParts::text_bytes).sum::<usize>())?;
         let checked = match link.predicate {
             blank if blank.starts_with("_:") => {
                 Err(Error::Invalid(format!("the blank node {blank:.200} cannot be a property")))

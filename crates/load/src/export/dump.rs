@@ -7,11 +7,15 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use hexad_formats::{DUMP_BEGINS, DumpHead, decompress, dump_ends, dump_of_commit, format_of_name};
+use hexad_formats::{
+    DUMP_BEGINS, DumpHead, decompress, dump_checksum, dump_ends, dump_of_commit, format_of_name,
+};
 use hexad_model::{Error, Result, Timeline};
 use oxrdfio::RdfFormat;
 use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::take_name::take_name;
 use super::{ExportOptions, Exported, compress, export};
@@ -118,7 +122,9 @@ fn dump_to_file(cluster: &Cluster, options: &ExportOptions, path: &Path) -> Resu
     let create = |path: &Path| File::options().write(true).create_new(true).mode(0o600).open(path);
     let file =
         Mutex::new(tempfile::Builder::new().suffix(".partial").make_in(folder, create).map_err(failed)?);
+    let checksum = AtomicU64::new(0);
     let append = |text: &str| {
+        checksum.fetch_add(text.split_inclusive('\n').map(str::as_bytes).fold(0, with_line), Relaxed);
         let bytes = encode(text)?;
         file.lock().write_all(&bytes).map_err(failed)
     };
@@ -127,6 +133,9 @@ fn dump_to_file(cluster: &Cluster, options: &ExportOptions, path: &Path) -> Resu
     let exported = export(cluster, options, begin, append)?;
     if exported.has_named_graphs && !takes_named_graphs {
         return Err(misnamed());
+    }
+    if exported.quads > 0 {
+        append(&dump_checksum(checksum.load(Relaxed)))?;
     }
     append(&dump_ends(exported.quads))?;
     let file = file.into_inner();
@@ -155,22 +164,34 @@ fn stands_in_for(new: &Exported, timeline: &Timeline, old: &Path) -> Result<(), 
         Some(DumpHead { is_empty: true, .. }) => Ok(()),
         Some(_) if new.quads == 0 => Err("a dump with data, and the new one is empty"),
         Some(DumpHead { commit: None, .. }) => Err("a dump that does not name its commit"),
-        Some(_) if !has_only_its_own_lines(old).unwrap_or(false) => {
-            Err("a dump that has been added to or cut")
+        Some(_) if !is_unchanged(old).unwrap_or(false) => {
+            Err("a dump that has been edited, added to or cut, or that has no checksum")
         }
         Some(DumpHead { commit: Some(commit), .. }) if timeline.leads_through(commit, new.commit) => Ok(()),
         Some(_) => Err("a dump of another cluster, or of a commit that the new one lacks"),
     }
 }
 
-/// Whether its last line counts all lines but the three marks. The commit says nothing of what was appended to a dump.
-fn has_only_its_own_lines(path: &Path) -> io::Result<bool> {
-    let text = decompress(&path.to_string_lossy(), File::open(path)?, WINDOW_BYTES_MAX)?;
-    let (mut count, mut last) = (0u64, Vec::new());
-    for line in BufReader::new(text).split(b'\n') {
-        (count, last) = (count + 1, line?);
+/// A sum, since the threads of a dump append their lines in any order.
+fn with_line(checksum: u64, line: &[u8]) -> u64 {
+    checksum.wrapping_add(xxh3_64(line))
+}
+
+/// Whether its last two lines fit all the others. The commit says nothing of what was done to a dump afterwards.
+fn is_unchanged(path: &Path) -> io::Result<bool> {
+    let mut text = BufReader::new(decompress(&path.to_string_lossy(), File::open(path)?, WINDOW_BYTES_MAX)?);
+    let (mut count, mut checksum) = (0u64, 0);
+    let [mut last_but_one, mut last, mut line] = [const { Vec::new() }; 3];
+    while text.read_until(b'\n', &mut line)? > 0 {
+        count += 1;
+        if count > 2 {
+            checksum = with_line(checksum, &last_but_one);
+        }
+        (last_but_one, last, line) = (last, line, last_but_one);
+        line.clear();
     }
-    Ok(last == dump_ends(count.saturating_sub(3)).trim_end().as_bytes())
+    Ok(last_but_one == dump_checksum(checksum).as_bytes()
+        && last == dump_ends(count.saturating_sub(4)).as_bytes())
 }
 
 /// `None` if the file is no dump, or cannot be read.

@@ -10,6 +10,7 @@ mod ill_typed;
 mod imports;
 mod notes;
 pub(crate) mod source;
+mod table_folders;
 pub(crate) mod tables;
 pub(crate) mod unfinished;
 
@@ -20,7 +21,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use crossbeam_channel::{Receiver, Sender};
 use hexad_formats::{BlankNodes, Block, Document, RemoteContext, Sink, extension};
 use hexad_model::{Error, Result, TermParts};
-use hexad_tables::{Barren, Part};
+use hexad_tables::{Part, Tally};
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 
@@ -89,7 +90,7 @@ struct Counts {
     left_out: AtomicU64,
     /// Whether any of the latter does not even look like a statement.
     has_other_text: AtomicBool,
-    barren_rows: Mutex<Barren>,
+    rows: Mutex<Tally>,
 }
 
 impl Counts {
@@ -97,23 +98,28 @@ impl Counts {
     ///
     /// If it `is_read_whole`, all of it has fitted its grammar, and only terms were invalid. Lines and rows show no such thing.
     fn check(&self, settings: &Settings, is_read_whole: bool) -> Result<()> {
-        let (given, left_out) = (self.given.load(Relaxed), self.left_out.load(Relaxed));
+        let is_empty = self.given.load(Relaxed) == 0;
+        // A bad row is one problem, however many statements a good one gives.
+        let (given, left_out, unit) = match *self.rows.lock() {
+            Tally { rows: 0, .. } => (self.given.load(Relaxed), self.left_out.load(Relaxed), "statement"),
+            Tally { rows, invalid, .. } => (rows - invalid, invalid, "row"),
+        };
         let all = given + left_out;
         // A download that fails early leaves a few statements and a message, which must not replace a graph.
         let may_lose_few = !(settings.replaces_graph && self.has_other_text.load(Relaxed));
         let few =
             if is_read_whole && !settings.replaces_graph { LEFT_OUT_FEW } else { given.min(LEFT_OUT_FEW) };
         let is_tolerable = left_out <= all * LEFT_OUT_PERCENT_MAX / 100 || may_lose_few && left_out <= few;
-        let problem = match (given, is_tolerable) {
-            (0, true) if settings.refuses_empty_sources => {
+        let problem = match (is_empty, is_tolerable) {
+            (true, true) if settings.refuses_empty_sources => {
                 return Err(Error::Invalid(
                     "it gives no statement. If it is meant to be empty, add --allow-empty".into(),
                 ));
             }
             (_, true) => return Ok(()),
-            (0, false) => "no statement of it is valid".to_owned(),
-            (_, false) => {
-                format!("{left_out} of its {all} statements are invalid, which is too many to leave out")
+            (true, false) => "no statement of it is valid".to_owned(),
+            (false, false) => {
+                format!("{left_out} of its {all} {unit}s are invalid, which is too many to leave out")
             }
         };
         Err(Error::Invalid(format!(
@@ -187,7 +193,7 @@ pub(crate) fn parse(
                 return Err(Error::Invalid(format!("{error} (statements with such a term: {count})")));
             }
             for ((source, counts), document) in sources.iter().zip(&input.counts).zip(&input.documents) {
-                if let Some(warning) = counts.barren_rows.lock().warning() {
+                if let Some(warning) = counts.rows.lock().barren.warning() {
                     progress.suspend(|| eprintln!("warning: {}: {warning}.", source.name));
                 }
                 let is_read_whole = document.as_ref().is_some_and(|it| !it.is_line_based());
@@ -390,7 +396,7 @@ impl Input<'_> {
                     .read(self.progress, self.settings, &allowance)
                     .and_then(|text| document().read(text, &mut sink)),
                 Text::Rows(part) => (part.map(self.mapping(), &mut sink))
-                    .map(|barren| self.counts[place.0].barren_rows.lock().add(barren)),
+                    .map(|rows| self.counts[place.0].rows.lock().add(rows)),
             };
             sink.counts.given.fetch_add(sink.quad_count, Relaxed);
             parsed.unwrap_or_else(|error| self.fail(place, error));

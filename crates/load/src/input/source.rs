@@ -15,6 +15,7 @@ use walkdir::{DirEntry, WalkDir};
 
 use super::allowance::Allowance;
 use super::notes::may_hold_rdf;
+use super::table_folders;
 use crate::export::backup::is_part_of_backup;
 use crate::settings::Settings;
 use crate::signals::Stream;
@@ -173,7 +174,11 @@ impl Source {
             let entry = entry.map_err(|error| Error::Invalid(error.to_string()))?;
             let name = entry.path().display().to_string();
             let is_file = entry.file_type().is_file();
-            if entry.file_type().is_dir() {
+            let has_tables = matches!(expected, Expected::Tables | Expected::Given(Syntax::Table));
+            if has_tables {
+                table_folders::refuse_managed(&entry)?;
+            }
+            if entry.file_type().is_dir() || has_tables && table_folders::is_harmless(&entry) {
                 continue;
             }
             if replaces_graph && (folder.is_unfinished(&name) || !is_file && folder.is_data(&name)) {

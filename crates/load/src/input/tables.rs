@@ -1,11 +1,12 @@
 //! Opens tables, and hands their parts to the parser threads.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, Read, Seek};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use crossbeam_channel::Sender;
+use flate2::CrcReader;
 use hexad_formats::FileVersion;
 use hexad_model::{Error, Result};
 use hexad_tables::{Mapping, PARQUET_MAGIC, Table};
@@ -38,8 +39,8 @@ impl Input<'_> {
         let (source, allowance, mut position) = (&self.sources[index], self.allowance(), 0);
         let mut read = || {
             let in_place = plain_parquet(source).map_err(invalid)?;
-            let mut table = match &in_place {
-                Some((file, _)) => Table::parquet(file.try_clone().map_err(invalid)?, self.mapping())?,
+            let (mut table, copy) = match &in_place {
+                Some((file, _)) => (self.open_parquet(file, &allowance)?, None),
                 None => self.open_stream(source, &allowance)?,
             };
             while let Some(part) =
@@ -51,24 +52,53 @@ impl Input<'_> {
                     return Ok(());
                 }
             }
+            copy.map_or(Ok(()), TemporaryCopy::check)?;
             in_place.map_or(Ok(()), |(file, version)| version.check(&file).map_err(invalid))
         };
         // It is after all the parts that have been sent.
         read().unwrap_or_else(|error| self.fail((index, position + 1), error));
     }
 
-    fn open_stream<'a>(&self, source: &Source, allowance: &'a Allowance<'_>) -> Result<Table<'a>> {
+    fn open_parquet<'a>(&self, file: &File, allowance: &Allowance<'_>) -> Result<Table<'a>> {
+        allowance.reserve(Table::footer_bytes(file))?;
+        Table::parquet(file.try_clone().map_err(invalid)?, self.mapping())
+    }
+
+    fn open_stream<'a>(
+        &self,
+        source: &Source,
+        allowance: &'a Allowance<'_>,
+    ) -> Result<(Table<'a>, Option<TemporaryCopy>)> {
         let (mut text, mut start) = (source.read(self.progress, self.settings, allowance)?, Vec::new());
         text.by_ref().take(PARQUET_MAGIC.len() as u64).read_to_end(&mut start).map_err(invalid)?;
         let is_parquet = start == PARQUET_MAGIC;
-        let mut text = io::Cursor::new(start).chain(text);
+        let text = io::Cursor::new(start).chain(text);
         if !is_parquet {
-            return Table::delimited(&source.name, text, self.settings.quotes, self.mapping());
+            return Ok((Table::delimited(&source.name, text, self.settings.quotes, self.mapping())?, None));
         }
         // Parquet is read from its end.
-        let mut file = tempfile::tempfile_in(&self.settings.temp_dir).map_err(invalid)?;
-        io::copy(&mut text, &mut file).map_err(invalid)?;
-        Table::parquet(file, self.mapping())
+        let file = tempfile::tempfile_in(&self.settings.temp_dir).map_err(invalid)?;
+        let mut text = CrcReader::new(text);
+        io::copy(&mut text, &mut &file).map_err(invalid)?;
+        Ok((self.open_parquet(&file, allowance)?, Some(TemporaryCopy { file, checksum: text.crc().sum() })))
+    }
+}
+
+/// What came through a pipe.
+struct TemporaryCopy {
+    file: File,
+    checksum: u32,
+}
+
+impl TemporaryCopy {
+    fn check(mut self) -> Result<()> {
+        self.file.rewind().map_err(invalid)?;
+        let mut text = CrcReader::new(self.file);
+        io::copy(&mut text, &mut io::sink()).map_err(invalid)?;
+        if text.crc().sum() != self.checksum {
+            return Err(Error::Invalid("its temporary copy (see --temp-dir) has changed on the disk".into()));
+        }
+        Ok(())
     }
 }
 

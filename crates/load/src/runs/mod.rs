@@ -247,7 +247,6 @@ struct FileWriter<'a> {
     job: &'a Job<'a>,
     order: Order,
     scratch: &'a Scratch,
-    start: u64,
     encoder: Encoder<'a>,
     additions: Additions,
 }
@@ -260,14 +259,14 @@ enum Encoder<'a> {
 
 impl<'a> FileWriter<'a> {
     fn new(job: &'a Job<'a>, scratch: &'a Scratch, order: Order) -> Self {
-        let (cluster, start) = (job.session.cluster, scratch.len());
+        let cluster = job.session.cluster;
         let encoder = if cluster.is_confined() {
             Encoder::List(Box::new(ListWriter::new(scratch, ListKind::Triples(order))))
         } else {
             let writer = RunWriter::new(BufWriter::with_capacity(WRITE_BYTES, scratch), order);
             Encoder::Run(Box::new(writer.in_format(cluster.layout().format)))
         };
-        Self { job, order, scratch, start, encoder, additions: Additions { graph: None, quads: 0 } }
+        Self { job, order, scratch, encoder, additions: Additions { graph: None, quads: 0 } }
     }
 
     fn push(&mut self, entries: &[Entry]) -> Result<()> {
@@ -293,6 +292,6 @@ impl<'a> FileWriter<'a> {
             Encoder::List(writer) => writer.finish()?,
             Encoder::Run(writer) => writer.finish().map(|_| format!("{:?}", self.order).to_lowercase())?,
         };
-        Ok((BuiltFile { name, bytes: self.scratch.since(self.start) }, self.additions))
+        Ok((BuiltFile { name, bytes: self.scratch.end_stream()? }, self.additions))
     }
 }

@@ -3,6 +3,8 @@
 //! An entry is a two-byte header with four lengths, and then each column XORed with the one above it, without
 //! its leading zero bytes. The tag is rotated to the bottom first, so that a stored id is a small number.
 
+use std::io::Write;
+
 use hexad_model::{Id, Result};
 
 use crate::scratch::{Extent, Scratch};
@@ -16,7 +18,6 @@ const TAG_BITS: u32 = u64::BITS - Id::PAYLOAD_BITS;
 
 pub(super) struct SortedWriter<'a> {
     scratch: &'a mut Scratch,
-    start: u64,
     buffer: Vec<u8>,
     filled: usize,
     previous: Entry,
@@ -25,7 +26,7 @@ pub(super) struct SortedWriter<'a> {
 impl<'a> SortedWriter<'a> {
     pub fn new(scratch: &'a mut Scratch) -> Self {
         let buffer = vec![0; BUFFER_BYTES + ENTRY_BYTES_MAX];
-        Self { start: scratch.len(), scratch, buffer, filled: 0, previous: [0; 4] }
+        Self { scratch, buffer, filled: 0, previous: [0; 4] }
     }
 
     #[inline(always)]
@@ -43,15 +44,15 @@ impl<'a> SortedWriter<'a> {
         self.previous = entry;
         self.filled += end;
         if self.filled >= BUFFER_BYTES {
-            self.scratch.put(&self.buffer[..self.filled])?;
+            (&*self.scratch).write_all(&self.buffer[..self.filled])?;
             self.filled = 0;
         }
         Ok(())
     }
 
     pub fn finish(self) -> Result<Extent> {
-        self.scratch.put(&self.buffer[..self.filled])?;
-        Ok(self.scratch.since(self.start))
+        (&*self.scratch).write_all(&self.buffer[..self.filled])?;
+        Ok(self.scratch.end_stream()?)
     }
 }
 

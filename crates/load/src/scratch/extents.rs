@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use super::frames::stored_len;
 use super::{Extent, ScratchFile};
 
 /// So many stay in memory, which is all of a small load's.
@@ -11,13 +12,14 @@ const FIRST_MAX: usize = 4;
 /// A position in [`Extents::files`], a start and a length.
 type Entry = [u64; 3];
 const ENTRY_BYTES: u64 = size_of::<Entry>() as u64;
+const STORED_ENTRY_BYTES: u64 = stored_len(ENTRY_BYTES);
 
 #[derive(Default)]
 pub(crate) struct Extents {
     len: usize,
     first: Vec<Extent>,
-    /// Each has room for as many entries as came before it.
-    blocks: Vec<Extent>,
+    /// Where each begins. It has room for as many entries as came before it, each of which is an extent of its own.
+    blocks: Vec<(Arc<ScratchFile>, u64)>,
     files: Vec<Arc<ScratchFile>>,
 }
 
@@ -27,15 +29,18 @@ impl Extents {
             self.first.push(extent);
         } else {
             if self.len.is_power_of_two() {
-                self.blocks.push(extent.file.space.for_lists()?.reserve(self.len as u64 * ENTRY_BYTES));
+                let lists = extent.file.space.for_lists()?.0;
+                let start = lists.grow(self.len as u64 * STORED_ENTRY_BYTES);
+                self.blocks.push((lists, start));
             }
-            let Extent { file, start, len } = extent;
+            let Extent { file, start, len, taken } = extent;
+            assert_eq!(taken, 0, "only whole extents are listed");
             let position =
                 self.files.iter().position(|known| Arc::ptr_eq(known, &file)).unwrap_or_else(|| {
                     self.files.push(file);
                     self.files.len() - 1
                 });
-            self.place_of(self.len).fill_front(bytemuck::bytes_of::<Entry>(&[
+            self.place_of(self.len).filler().fill(bytemuck::bytes_of::<Entry>(&[
                 position as u64,
                 start,
                 len,
@@ -55,7 +60,7 @@ impl Extents {
             return Ok(extent.clone());
         }
         let [position, start, len]: Entry = bytemuck::pod_read_unaligned(&self.place_of(index).read_all()?);
-        Ok(Extent { file: self.files[position as usize].clone(), start, len })
+        Ok(Extent::new(self.files[position as usize].clone(), start, len))
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = io::Result<Extent>> {
@@ -64,8 +69,8 @@ impl Extents {
 
     fn place_of(&self, index: usize) -> Extent {
         let block = (index / FIRST_MAX).ilog2() as usize;
-        let Extent { file, start, len: _ } = self.blocks[block].clone();
-        Extent { file, start: start + (index - (FIRST_MAX << block)) as u64 * ENTRY_BYTES, len: ENTRY_BYTES }
+        let (file, start) = self.blocks[block].clone();
+        Extent::new(file, start + (index - (FIRST_MAX << block)) as u64 * STORED_ENTRY_BYTES, ENTRY_BYTES)
     }
 }
 

@@ -123,7 +123,6 @@ fn write_sorted(table: &TermTable, bands: &Bands, scratch: &mut Scratch) -> io::
         Key::new(&text[..text.floor_char_boundary(PREFIX_BYTES_MAX)], term.stable_hash(), bands)
     });
     let keys = Vec::from_iter(keys);
-    let start = scratch.len();
     let mut output = BufWriter::with_capacity(WRITE_BYTES, &*scratch);
     for (_, number) in in_order(&keys) {
         let Key { prefix, hash, .. } = keys[number as usize];
@@ -136,7 +135,7 @@ fn write_sorted(table: &TermTable, bands: &Bands, scratch: &mut Scratch) -> io::
         ]))?;
         output.write_all(text.as_bytes())?;
     }
-    Ok(output.into_inner().map_err(io::IntoInnerError::into_error)?.since(start))
+    output.into_inner().map_err(io::IntoInnerError::into_error)?.end_stream()
 }
 
 /// A batch's next term, of which only the prefix has been read.

@@ -162,14 +162,13 @@ fn build_dictionaries(
             || Ok(job.space.create()?),
             |scratch, (index, group)| {
                 let shard = group[0].shard;
-                let start = scratch.len();
                 let name = if is_confined {
                     write_list(scratch, group)?
                 } else {
                     write_dictionary(job, scratch, group, first)?;
                     format!("terms{index}")
                 };
-                let file = BuiltFile { name, bytes: scratch.since(start) };
+                let file = BuiltFile { name, bytes: scratch.end_stream()? };
                 send(shard, &file);
                 Ok((shard, file))
             },

@@ -16,7 +16,7 @@ use crate::cluster::Cluster;
 use crate::input::chunk::{push_segment_term, segment_terms};
 use crate::lookup;
 use crate::parallel::{Core, Cores};
-use crate::scratch::{Extents, Scratch, ScratchSpace};
+use crate::scratch::{Extent, Extents, Scratch, ScratchSpace};
 use crate::term_table::TermTable;
 
 /// A worker's table may take one part in this many of its memory. It may have just doubled, and a segment comes on top.
@@ -179,7 +179,7 @@ impl NumberedPartition {
         // For each batch, each of its numbers with its id.
         let reserve = |batch: &Batch| wave.scratch.reserve((batch.term_count * size_of::<[u64; 2]>()) as u64);
         let pairs = Vec::from_iter(self.batches.iter().map(reserve));
-        let mut unfilled = pairs.clone();
+        let mut unfilled = Vec::from_iter(pairs.iter().map(Extent::filler));
         for window in 0..self.windows.ids.len() {
             let text = adopted
                 .contested_at
@@ -206,7 +206,7 @@ impl NumberedPartition {
             for uses in uses.chunk_by(|a, b| a[0] == b[0]) {
                 let pairs =
                     Vec::from_iter(uses.iter().map(|&[_, number, term]| [number.into(), ids[term as usize]]));
-                unfilled[uses[0][0] as usize].fill_front(bytemuck::cast_slice(&pairs))?;
+                unfilled[uses[0][0] as usize].fill(bytemuck::cast_slice(&pairs))?;
             }
         }
 

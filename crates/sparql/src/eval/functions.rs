@@ -1,7 +1,7 @@
 //! The [functions](https://www.w3.org/TR/sparql11-query/#SparqlOps) on terms, numbers and times, whose arguments
 //! have all been evaluated.
 
-use hexad_model::{Term, TermKind, TermParts, resolve_iri};
+use hexad_model::{BlankLabels, Term, TermKind, TermParts, resolve_iri};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::{State, cast};
@@ -98,7 +98,8 @@ impl State {
 
     fn draw(&mut self) -> u128 {
         self.draws += 1;
-        xxh3_128_with_seed(&(u128::from(self.seed) << 64 | u128::from(self.draws)).to_le_bytes(), 0)
+        // An update may store it, and a hash that can be undone would give away how many were drawn before.
+        BlankLabels::new(self.seed.into()).hash(&self.draws.to_le_bytes())
     }
 
     /// A version 4 UUID.

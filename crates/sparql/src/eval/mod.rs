@@ -64,6 +64,7 @@ struct State {
     fixed_steps: usize,
     /// The limit that the current row has run into.
     exceeded: Option<Error>,
+    is_strict: bool,
 }
 
 impl<'e> Evaluator<'e> {
@@ -84,6 +85,7 @@ impl<'e> Evaluator<'e> {
             work: work::Work::default(),
             fixed_steps: STEPS_PER_OPERATOR * expr.count(|_| true),
             exceeded: None,
+            is_strict: false,
         };
         Ok(Self { expr, state })
     }
@@ -94,6 +96,20 @@ impl<'e> Evaluator<'e> {
     pub fn reserving(mut self, reserve: impl FnMut(usize) -> Result<()> + Send + Sync + 'static) -> Self {
         self.state.work.reserve = Some(Box::new(reserve));
         self
+    }
+
+    /// Makes errors of what SPARQL answers by the types alone: whether values of different types are equal, and whether
+    /// text is true.
+    #[must_use]
+    pub fn strict(mut self) -> Self {
+        self.state.is_strict = true;
+        self
+    }
+
+    /// Its effective boolean value. `None` is a SPARQL error.
+    pub fn truth(&mut self, row: &impl Row) -> Result<Option<bool>> {
+        let truth = self.state.truth(self.expr, row);
+        self.state.end_row(truth)
     }
 
     /// Whether the row passes, as a filter.
@@ -182,18 +198,26 @@ impl State {
                 any(operands.iter().map(|operand| self.truth(operand, row).map(|truth| !truth))).map(|t| !t)
             }
             Expr::Compare(comparison, pair) => {
-                compare(*comparison, &self.operand(&pair[0], row)?, &self.operand(&pair[1], row)?)
+                let (a, b) = (self.operand(&pair[0], row)?, self.operand(&pair[1], row)?);
+                self.check_types(&a, &b)?;
+                compare(*comparison, &a, &b)
             }
             Expr::In(_, list) if list.is_empty() => Some(false),
             Expr::In(needle, list) => {
                 let needle = self.operand(needle, row)?;
                 let spent = self.work.spend(needle.text_bytes().saturating_mul(list.len()));
                 self.within_limits(spent)?;
-                any(list.iter().map(|member| needle.equals(&self.operand(member, row)?)))
+                any(list.iter().map(|member| {
+                    let member = self.operand(member, row)?;
+                    self.check_types(&needle, &member)?;
+                    needle.equals(&member)
+                }))
             }
             Expr::SameTerm(pair) if expr.reads_only_ids() => Some(id(&pair[0], row)? == id(&pair[1], row)?),
             Expr::SameTerm(pair) => {
-                Some(self.operand(&pair[0], row)?.is_same_term(&self.operand(&pair[1], row)?))
+                let (a, b) = (self.operand(&pair[0], row)?, self.operand(&pair[1], row)?);
+                self.check_types(&a, &b)?;
+                Some(a.is_same_term(&b))
             }
             Expr::Call(function @ (Function::IsIri | Function::IsBlank | Function::IsLiteral), operands) => {
                 let operand = operands.first()?;
@@ -208,8 +232,17 @@ impl State {
                         | (Function::IsLiteral, TermKind::Literal)
                 ))
             }
-            _ => self.value(expr, row)?.truth(),
+            _ => {
+                self.value(expr, row).filter(|value| !self.is_strict || value.as_string().is_none())?.truth()
+            }
         }
+    }
+
+    /// `None` if the evaluator is strict, and no values of these two types are ever equal.
+    #[inline(always)]
+    fn check_types(&self, a: &Value<'_>, b: &Value<'_>) -> Option<()> {
+        (!self.is_strict || a.datatype() == b.datatype() || a.meaning().compare(&b.meaning()).is_some())
+            .then_some(())
     }
 
     /// [`State::value`], without a call for the commonest operands.

@@ -18,8 +18,10 @@ use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 use serde_json::json;
+use xxhash_rust::xxh3::Xxh3;
 
 use self::column::Column;
+use crate::seal;
 
 /// UTF-8 never holds this byte.
 pub const CELL_END: u8 = 0xFF;
@@ -102,7 +104,7 @@ pub struct FrameWriter {
 
 enum Encoder {
     Arrow(StreamWriter<Vec<u8>>),
-    Parquet { writer: ArrowWriter<Vec<u8>>, group_bytes: usize },
+    Parquet { writer: ArrowWriter<Vec<u8>>, group_bytes: usize, checksum: Box<Xxh3> },
 }
 
 fn internal(error: impl std::fmt::Display) -> Error {
@@ -121,9 +123,12 @@ impl FrameWriter {
                 Encoder::Arrow(StreamWriter::try_new(Vec::new(), &schema).map_err(internal)?)
             }
             FrameFormat::Parquet => {
-                let properties = WriterProperties::builder().set_compression(Compression::SNAPPY).build();
+                let properties = WriterProperties::builder()
+                    .set_compression(Compression::SNAPPY)
+                    .set_created_by(seal::unsealed_name())
+                    .build();
                 let writer = ArrowWriter::try_new(Vec::new(), schema.clone(), Some(properties));
-                Encoder::Parquet { writer: writer.map_err(internal)?, group_bytes }
+                Encoder::Parquet { writer: writer.map_err(internal)?, group_bytes, checksum: Box::default() }
             }
         };
         Ok(Self { survey, schema, encoder, cells: Vec::new(), ends: Vec::new() })
@@ -162,15 +167,22 @@ impl FrameWriter {
         }
         match self.encoder {
             Encoder::Arrow(writer) => writer.into_inner().map_err(internal),
-            Encoder::Parquet { writer, .. } => writer.into_inner().map_err(internal),
+            Encoder::Parquet { writer, checksum, .. } => {
+                let mut tail = writer.into_inner().map_err(internal)?;
+                seal::seal(*checksum, &mut tail);
+                Ok(tail)
+            }
         }
     }
 
     fn take_output(&mut self) -> Vec<u8> {
-        std::mem::take(match &mut self.encoder {
-            Encoder::Arrow(writer) => writer.get_mut(),
-            Encoder::Parquet { writer, .. } => writer.inner_mut(),
-        })
+        match &mut self.encoder {
+            Encoder::Arrow(writer) => std::mem::take(writer.get_mut()),
+            Encoder::Parquet { writer, checksum, .. } => {
+                checksum.update(writer.inner());
+                std::mem::take(writer.inner_mut())
+            }
+        }
     }
 
     fn write_batch(&mut self, rows: usize) -> Result<()> {
@@ -199,7 +211,7 @@ impl FrameWriter {
         self.survey.rows = self.survey.rows.wrapping_sub(rows as u64);
         match &mut self.encoder {
             Encoder::Arrow(writer) => writer.write(&batch).map_err(internal),
-            Encoder::Parquet { writer, group_bytes } => {
+            Encoder::Parquet { writer, group_bytes, .. } => {
                 writer.write(&batch).map_err(internal)?;
                 if writer.in_progress_size() >= *group_bytes {
                     writer.flush().map_err(internal)

@@ -8,8 +8,8 @@ pub(super) const XSD: &str = "http://www.w3.org/2001/XMLSchema#";
 /// The most that a `Decimal128` has.
 pub(super) const DIGITS_MAX: u8 = 38;
 const NANOSECONDS_PER_DAY: i128 = 86_400 * 1_000_000_000;
-/// Python's dates have no others.
-const YEARS: std::ops::RangeInclusive<i64> = 1..=9999;
+/// The years 1 to 9999, as days since 1970. Python's dates have no others.
+const DAYS: std::ops::Range<i128> = -719_162..2_932_897;
 
 #[derive(Debug, Clone, Copy)]
 pub(super) enum Value {
@@ -104,7 +104,8 @@ fn since_epoch(moment: DateTime) -> Option<(i128, bool)> {
     }
     let has_zone = moment.timezone().is_some();
     let since = moment.checked_sub(EPOCHS.with(|epochs| epochs[usize::from(has_zone)]))?;
-    YEARS.contains(&moment.year()).then(|| (nanoseconds(since), has_zone))
+    let since = nanoseconds(since);
+    DAYS.contains(&since.div_euclid(NANOSECONDS_PER_DAY)).then_some((since, has_zone))
 }
 
 fn nanoseconds(duration: DayTimeDuration) -> i128 {

@@ -23,6 +23,8 @@ struct Compiler {
     /// The slot that each variable stands for by now. A `BIND` may take the name of a column.
     slots: HashMap<String, usize>,
     blank_nodes: HashMap<String, usize>,
+    /// Inside an `OPTIONAL`, each slot that it has set, after the slot of the column with that name.
+    kept: Option<Vec<(usize, usize)>>,
 }
 
 pub(super) fn compile(query: Query, prefixes: HashMap<String, String>, context: Context) -> Result<Mapping> {
@@ -32,10 +34,19 @@ pub(super) fn compile(query: Query, prefixes: HashMap<String, String>, context: 
     if dataset.is_some() {
         return Err(Error::Invalid("a mapping has no FROM; name the table on the command line".into()));
     }
-    let (names, inputs, row_key, steps, expressions) = Default::default();
-    let mapping =
-        Mapping { names, inputs, row_key, steps, expressions, template: Vec::new(), prefixes, context };
-    let mut compiler = Compiler { mapping, slots: HashMap::new(), blank_nodes: HashMap::new() };
+    let (names, inputs, fallbacks, row_key, steps, expressions) = Default::default();
+    let mapping = Mapping {
+        names,
+        inputs,
+        fallbacks,
+        row_key,
+        steps,
+        expressions,
+        template: Vec::new(),
+        prefixes,
+        context,
+    };
+    let mut compiler = Compiler { mapping, slots: HashMap::new(), blank_nodes: HashMap::new(), kept: None };
     compiler.pattern(match pattern {
         GraphPattern::Project { inner, .. } => *inner,
         pattern => pattern,
@@ -71,12 +82,15 @@ impl Compiler {
                 self.pattern(*left)?;
                 let (start, first_slot) = (self.mapping.steps.len(), self.mapping.names.len());
                 self.mapping.steps.push(Step::Matched);
+                let outer = self.kept.replace(Vec::new());
                 self.pattern(*right)?;
                 expression.map_or(Ok(()), |expression| self.filter(expression))?;
+                let kept = std::mem::replace(&mut self.kept, outer).unwrap_or_default();
+                self.kept.iter_mut().for_each(|outer| outer.extend(&kept));
                 let Mapping { names, inputs, row_key, steps, .. } = &mut self.mapping;
                 let is_set = |slot: &usize| !inputs.contains(slot) && *row_key != Some(*slot);
                 let slots = (first_slot..names.len()).filter(is_set).collect();
-                steps[start] = Step::Optional { end: steps.len(), slots };
+                steps[start] = Step::Optional { end: steps.len(), slots, kept };
                 steps.push(Step::Matched);
                 Ok(())
             }
@@ -198,13 +212,20 @@ impl Compiler {
     }
 
     fn set(&mut self, variable: &Variable) -> Result<usize> {
-        let slot = self.new_slot(variable.as_str());
-        match self.slots.insert(variable.as_str().into(), slot) {
-            Some(earlier) if !self.mapping.inputs.contains(&earlier) => Err(Error::Invalid(format!(
+        let mut earlier = self.slots.get(variable.as_str()).copied();
+        if earlier.is_some_and(|earlier| !self.mapping.inputs.contains(&earlier)) {
+            return Err(Error::Invalid(format!(
                 "the mapping sets {variable} twice; give each a name, and choose between them with COALESCE"
-            ))),
-            _ => Ok(slot),
+            )));
         }
+        if earlier.is_none() && self.kept.is_some() {
+            earlier = Some(self.get(variable));
+            self.mapping.fallbacks.extend(earlier);
+        }
+        let slot = self.new_slot(variable.as_str());
+        self.slots.insert(variable.as_str().into(), slot);
+        self.kept.iter_mut().for_each(|kept| kept.extend(earlier.map(|from| (from, slot))));
+        Ok(slot)
     }
 }
 

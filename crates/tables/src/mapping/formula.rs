@@ -1,7 +1,7 @@
 //! An expression that can say why it has no value: because a cell is empty, which is fine, or because a function did not
 //! take its arguments.
 
-use hexad_model::{Inline, Result};
+use hexad_model::{Inline, Result, TermParts};
 use hexad_sparql::{Computed, Context, Evaluator, Expr, Function, Row};
 
 use super::slots::{Fault, Slots};
@@ -18,7 +18,7 @@ pub(super) struct Formula<'m> {
 
 impl<'m> Formula<'m> {
     pub fn new(expr: &'m Expr, context: &'m Context) -> Result<Self> {
-        let evaluator = Evaluator::new(expr, &Context { seed: rand::random(), ..context.clone() })?;
+        let evaluator = Evaluator::new(expr, &Context { seed: rand::random(), ..context.clone() })?.strict();
         Ok(Self { expr, context, evaluator, operands: Vec::new() })
     }
 
@@ -26,8 +26,23 @@ impl<'m> Formula<'m> {
         self.evaluator.value(slots)
     }
 
-    pub fn test(&mut self, slots: &Slots) -> Result<bool> {
-        self.evaluator.test(slots)
+    pub fn truth(&mut self, slots: &Slots) -> Result<Option<bool>> {
+        self.evaluator.truth(slots)
+    }
+
+    /// Why it is neither true nor false, as [`Self::fault`].
+    pub fn fault_as_test(&mut self, slots: &Slots) -> Result<Option<Fault>> {
+        let Some(value) = self.value(slots)? else { return self.fault(slots) };
+        let is_text = match &value {
+            Computed::Term(term) => is_text(term.as_ref()),
+            Computed::Id(id) => !id.is_inline() && is_text(slots.term(id.counter() as usize)),
+        };
+        let message = format!(
+            "{} is {}neither true nor false; compare it, cast it with xsd:boolean(…), or ask BOUND(…)",
+            show_computed(&value, slots),
+            if is_text { "text, and " } else { "" }
+        );
+        Ok(Some(Fault { cause: self.expr.columns().first().copied(), message: message.into() }))
     }
 
     /// Why it has no value. `None` if that is only for want of a cell, or by the mapping's own choice.
@@ -40,11 +55,21 @@ impl<'m> Formula<'m> {
             self.operands = operands.collect::<Result<_>>()?;
         }
         if let (Expr::If(_), [test, yes, no]) = (self.expr, &mut self.operands[..]) {
-            return match test.value(slots)? {
-                None => test.fault(slots),
-                Some(_) if test.test(slots)? => yes.fault(slots),
-                Some(_) => no.fault(slots),
+            return match test.truth(slots)? {
+                None => test.fault_as_test(slots),
+                Some(true) => yes.fault(slots),
+                Some(false) => no.fault(slots),
             };
+        }
+        if matches!(self.expr, Expr::And(_) | Expr::Or(_) | Expr::Not(_)) {
+            for operand in &mut self.operands {
+                if operand.truth(slots)?.is_none()
+                    && let Some(fault) = operand.fault_as_test(slots)?
+                {
+                    return Ok(Some(fault));
+                }
+            }
+            return Ok(None);
         }
         let mut values = Vec::new();
         for operand in &mut self.operands {
@@ -72,6 +97,10 @@ impl<'m> Formula<'m> {
         };
         Ok(Some(Fault { cause: self.expr.columns().first().copied(), message: message.into() }))
     }
+}
+
+fn is_text(term: hexad_model::TermRef<'_>) -> bool {
+    matches!(term.parts(), TermParts::Simple(_) | TermParts::Tagged { .. })
 }
 
 fn show_computed(value: &Computed, slots: &Slots) -> String {

@@ -8,6 +8,7 @@
 
 mod compile;
 mod formula;
+mod pairing;
 mod run;
 mod slots;
 
@@ -16,6 +17,7 @@ use std::time::UNIX_EPOCH;
 
 use hexad_model::{Error, Prefixes, Result, Term};
 use hexad_sparql::{Context, Declarations, Expr, parse_mapping};
+use oxrdf::Variable;
 use regex_automata::meta::Regex;
 
 pub(crate) use self::run::Run;
@@ -31,6 +33,8 @@ pub struct Mapping {
     names: Vec<String>,
     /// The slots that are read before anything sets them, and so must be columns.
     inputs: Vec<usize>,
+    /// Those of the inputs that an `OPTIONAL` only falls back on, and that so need not be columns.
+    fallbacks: Vec<usize>,
     /// The slot that tells one row from another, for `BNODE("label")`.
     row_key: Option<usize>,
     steps: Vec<Step>,
@@ -61,9 +65,11 @@ enum Step {
         slot: usize,
     },
     /// If no solution reaches the [`Step::Matched`] at `end`, the row goes on from there without `slots`.
+    /// Those that have taken a column's name then get its cell, from the first slot of their pair in `kept`.
     Optional {
         end: usize,
         slots: Vec<usize>,
+        kept: Vec<(usize, usize)>,
     },
     Matched,
 }
@@ -105,6 +111,7 @@ impl Mapping {
             match (found.next(), found.next()) {
                 (Some(column), None) => columns.slots.push((slot, column)),
                 (None, _) if name == ROW_NUMBER => columns.row_number = Some(slot),
+                (None, _) if self.fallbacks.contains(&slot) => {}
                 (None, _) => return Err(no_column(name, &variables)),
                 (Some(first), Some(second)) => {
                     return Err(Error::Invalid(format!(
@@ -121,7 +128,8 @@ impl Mapping {
 
 /// A heading, with `_` for each character that a variable's name cannot have.
 fn variable_of(heading: &str) -> String {
-    heading.trim().replace(|character: char| !character.is_alphanumeric(), "_")
+    let fits = |character: char| character.is_alphanumeric() && Variable::new(character).is_ok();
+    heading.trim().replace(|character| !fits(character), "_")
 }
 
 fn no_column(name: &str, variables: &[String]) -> Error {

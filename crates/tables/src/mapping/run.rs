@@ -3,7 +3,7 @@
 use std::fmt::Write;
 
 use hexad_formats::Sink;
-use hexad_model::{Result, TermKind, TermParts, TermRef};
+use hexad_model::{BlankLabels, Result, TermKind, TermParts, TermRef};
 
 use super::formula::{Formula, show};
 use super::slots::{Fault, Slot, Slots};
@@ -19,8 +19,7 @@ pub(crate) struct Run<'m> {
     slots: Slots,
     /// For each [`Step::Matched`], whether a solution has reached it.
     is_matched: Vec<bool>,
-    /// Keeps its blank nodes apart from all others.
-    nonce: u128,
+    labels: BlankLabels,
     solutions: u64,
     blank_labels: [String; 3],
     /// Whether the row has not yet reached the template.
@@ -38,7 +37,7 @@ impl<'m> Run<'m> {
             formulas: formulas.collect::<Result<_>>()?,
             slots: Slots(mapping.names.iter().map(|_| Slot::default()).collect()),
             is_matched: vec![false; mapping.steps.len()],
-            nonce: rand::random::<u128>() >> 48,
+            labels: BlankLabels::new(rand::random()),
             solutions: 0,
             blank_labels: Default::default(),
             is_first: true,
@@ -55,7 +54,7 @@ impl<'m> Run<'m> {
         (self.is_first, self.has_given) = (true, false);
         if let Some(slot) = self.mapping.row_key {
             self.solutions += 1;
-            self.slots.0[slot].set_text(&format!("{:x} {}", self.nonce, self.solutions));
+            self.slots.0[slot].set_text(&self.labels.of(&self.solutions.to_le_bytes()).to_string());
         }
     }
 
@@ -86,13 +85,12 @@ impl<'m> Run<'m> {
                 },
                 Step::Filter { expression } => {
                     let formula = &mut self.formulas[expression];
-                    if formula.test(&self.slots)? {
-                        continue;
-                    }
-                    if formula.value(&self.slots)?.is_none()
-                        && let Some(fault) = formula.fault(&self.slots)?
-                    {
-                        self.report(fault, "a FILTER");
+                    match formula.truth(&self.slots)? {
+                        Some(true) => continue,
+                        None if let Some(fault) = formula.fault_as_test(&self.slots)? => {
+                            self.report(fault, "a FILTER")
+                        }
+                        _ => {}
                     }
                     return Ok(());
                 }
@@ -111,13 +109,14 @@ impl<'m> Run<'m> {
                         return Ok(());
                     }
                 }
-                Step::Optional { end, ref slots } => {
+                Step::Optional { end, ref slots, ref kept } => {
                     self.is_matched[end] = false;
                     self.go_on_from(position + 1, sink)?;
                     if self.is_matched[end] {
                         return Ok(());
                     }
                     slots.iter().for_each(|&slot| self.slots.0[slot].clear());
+                    kept.iter().for_each(|&(from, slot)| self.slots.copy(from, slot));
                     return self.go_on_from(end + 1, sink);
                 }
                 Step::Matched => self.is_matched[position] = true,
@@ -205,8 +204,8 @@ impl<'m> Run<'m> {
                 }
                 Place::Blank(number) => {
                     label.clear();
-                    write!(label, "b{:020x}_{}_{number}", self.nonce, self.solutions)
-                        .expect("it is a string");
+                    let name = u128::from(self.solutions) << 64 | number as u128;
+                    write!(label, "{}", self.labels.of(&name.to_le_bytes())).expect("it is a string");
                     TermParts::Blank(label)
                 }
             };

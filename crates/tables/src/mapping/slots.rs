@@ -68,13 +68,15 @@ impl Slots {
             Computed::Term(term) => self.0[slot].set(term.as_ref().parts()),
             Computed::Id(id) => match Inline::from_id(id) {
                 Some(inline) => self.0[slot].set_typed(inline, inline.datatype()),
-                None => {
-                    let (from, to) = self.pair(id.counter() as usize, slot);
-                    to.clear();
-                    to.term.push_str(&from.term);
-                }
+                None => self.copy(id.counter() as usize, slot),
             },
         }
+    }
+
+    pub fn copy(&mut self, from: usize, to: usize) {
+        let (from, to) = self.pair(from, to);
+        to.clear();
+        to.term.push_str(&from.term);
     }
 
     pub fn pair(&mut self, from: usize, to: usize) -> (&Slot, &mut Slot) {

@@ -3,6 +3,7 @@
 use std::fmt::{self, Display};
 
 use arrow_array::cast::AsArray;
+use arrow_array::temporal_conversions::{duration_ns_to_duration, timestamp_us_to_datetime};
 use arrow_array::types::{
     Date32Type, Decimal128Type, Decimal256Type, Float16Type, Float32Type, Float64Type, Int8Type, Int16Type,
     Int32Type, Int64Type, Time32MillisecondType, Time64MicrosecondType, Time64NanosecondType,
@@ -13,15 +14,25 @@ use arrow_array::{Array, ArrowPrimitiveType};
 use arrow_schema::{DataType, TimeUnit};
 use oxrdf::NamedNodeRef;
 use oxrdf::vocab::xsd;
-use oxsdatatypes::{Double, Float};
+use oxsdatatypes::{DayTimeDuration, Decimal, Double, Float};
 
+use super::column_types::Meaning;
 use crate::mapping::Slot;
 
+fn number<T: ArrowPrimitiveType>(array: &dyn Array, row: usize) -> T::Native {
+    array.as_primitive::<T>().value(row)
+}
+
 /// Puts the value at `row` into `slot`. `None` if no datatype holds it.
-pub(super) fn set(slot: &mut Slot, array: &dyn Array, row: usize) -> Option<()> {
-    fn number<T: ArrowPrimitiveType>(array: &dyn Array, row: usize) -> T::Native {
-        array.as_primitive::<T>().value(row)
-    }
+///
+/// A long timestamp is decoded to the microsecond, and a second time as `nanoseconds`, which wrap around.
+pub(super) fn set(
+    slot: &mut Slot,
+    array: &dyn Array,
+    nanoseconds: Option<&dyn Array>,
+    meaning: Meaning,
+    row: usize,
+) -> Option<()> {
     if array.is_null(row) || array.data_type().is_null() {
         slot.clear();
         return Some(());
@@ -30,6 +41,33 @@ pub(super) fn set(slot: &mut Slot, array: &dyn Array, row: usize) -> Option<()> 
         slot.set_text(texts.value(row));
         return Some(());
     }
+    match meaning {
+        Meaning::AsDecoded => set_as_decoded(slot, array, row, "")?,
+        Meaning::TimeInUtc => set_as_decoded(slot, array, row, "Z")?,
+        Meaning::Text => slot.set_text(str::from_utf8(array.as_binary_view_opt()?.value(row)).ok()?),
+        Meaning::Uuid => {
+            let hex = hexadecimal(array.as_fixed_size_binary_opt()?.value(row)).to_string().to_lowercase();
+            slot.set_text(&[&hex[..8], &hex[8..12], &hex[12..16], &hex[16..20], &hex[20..]].join("-"));
+        }
+        Meaning::Duration { digits } => {
+            let seconds =
+                Decimal::new(array.as_primitive_opt::<Int64Type>()?.value(row).into(), digits).ok()?;
+            slot.set_typed(DayTimeDuration::new(seconds), xsd::DAY_TIME_DURATION.as_str());
+        }
+        Meaning::LongTimestamp => {
+            let microseconds = number::<TimestampMicrosecondType>(array, row);
+            let rest = number::<TimestampNanosecondType>(nanoseconds?, row)
+                .wrapping_sub(microseconds.wrapping_mul(1000));
+            let moment =
+                timestamp_us_to_datetime(microseconds)?.checked_add_signed(duration_ns_to_duration(rest))?;
+            slot.set_typed(unsigned(format!("{}T{}", moment.date(), moment.time())), xsd::DATE_TIME.as_str());
+        }
+    }
+    Some(())
+}
+
+/// `zone` follows a time of day.
+fn set_as_decoded(slot: &mut Slot, array: &dyn Array, row: usize, zone: &str) -> Option<()> {
     let mut put = |value: &dyn Display, datatype: NamedNodeRef<'_>| slot.set_typed(value, datatype.as_str());
     match array.data_type() {
         DataType::Boolean => put(&array.as_boolean().value(row), xsd::BOOLEAN),
@@ -66,14 +104,13 @@ pub(super) fn set(slot: &mut Slot, array: &dyn Array, row: usize) -> Option<()> 
             let zone = if zone.is_some() { "Z" } else { "" };
             put(&unsigned(format!("{}T{}{zone}", moment.date(), moment.time())), xsd::DATE_TIME);
         }
-        DataType::Time32(_) => {
-            put(&array.as_primitive_opt::<Time32MillisecondType>()?.value_as_time(row)?, xsd::TIME)
-        }
-        DataType::Time64(TimeUnit::Microsecond) => {
-            put(&array.as_primitive::<Time64MicrosecondType>().value_as_time(row)?, xsd::TIME);
-        }
-        DataType::Time64(_) => {
-            put(&array.as_primitive::<Time64NanosecondType>().value_as_time(row)?, xsd::TIME)
+        DataType::Time32(unit) | DataType::Time64(unit) => {
+            let time = match unit {
+                TimeUnit::Nanosecond => array.as_primitive::<Time64NanosecondType>().value_as_time(row),
+                TimeUnit::Microsecond => array.as_primitive::<Time64MicrosecondType>().value_as_time(row),
+                _ => array.as_primitive_opt::<Time32MillisecondType>()?.value_as_time(row),
+            }?;
+            put(&format_args!("{time}{zone}"), xsd::TIME);
         }
         DataType::BinaryView => put(&hexadecimal(array.as_binary_view().value(row)), xsd::HEX_BINARY),
         DataType::FixedSizeBinary(_) => {

@@ -1,6 +1,7 @@
 //! Reads a table in [`Part`]s. One thread cuts them, in order, and any thread can map them.
 
 mod cells;
+mod column_types;
 mod columnar;
 mod delimited;
 
@@ -8,7 +9,6 @@ use std::fs::File;
 use std::io::Read;
 use std::sync::Arc;
 
-use arrow_array::RecordBatch;
 use hexad_formats::{Sink, extension};
 use hexad_model::{Error, Result};
 use oxrdf::vocab::xsd;
@@ -56,7 +56,7 @@ pub struct Part {
 
 enum Rows {
     Delimited(Vec<u8>, delimited::Dialect),
-    Columnar(RecordBatch),
+    Columnar(columnar::Batch),
 }
 
 struct Header {
@@ -64,6 +64,15 @@ struct Header {
     columns: Columns,
     /// What a place in the table is called: a line or a row.
     unit: &'static str,
+}
+
+/// What has become of some rows.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    pub rows: u64,
+    /// Those of which a lenient sink has been told a problem.
+    pub invalid: u64,
+    pub barren: Barren,
 }
 
 /// The rows that gave no triple although nothing was wrong with them, as when a key is empty or a `FILTER` is false.
@@ -77,6 +86,11 @@ impl<'r> Table<'r> {
     /// CSV or TSV. The delimiter is the one that finds the mapping's columns in the first line, or else that of `name`.
     pub fn delimited(name: &str, text: impl Read + 'r, quotes: Quotes, mapping: &Mapping) -> Result<Self> {
         delimited::Reader::new(name, text, quotes, mapping).map(Reader::Delimited).map(Self)
+    }
+
+    /// About what [`Self::parquet`] needs to hold the description at the end of this file.
+    pub fn footer_bytes(file: &File) -> usize {
+        columnar::footer_bytes(file)
     }
 
     pub fn parquet(file: File, mapping: &Mapping) -> Result<Self> {
@@ -95,18 +109,31 @@ impl<'r> Table<'r> {
 impl Part {
     /// Whether it is far larger than usual, for a long row.
     pub fn is_long(&self) -> bool {
-        matches!(&self.rows, Rows::Delimited(text, _) if text.len() > 4 * PART_BYTES)
+        let bytes = match &self.rows {
+            Rows::Delimited(text, _) => text.len(),
+            Rows::Columnar(batch) => batch.bytes(),
+        };
+        bytes > 4 * PART_BYTES
     }
 
     /// Gives its triples to `sink`. `mapping` is the one that its table was opened with.
-    pub fn map(&self, mapping: &Mapping, sink: &mut impl Sink) -> Result<Barren> {
-        let (run, barren) = (Run::new(mapping)?, Barren::default());
-        let mut mapper = Mapper { run, sink, header: &self.header, rows: self.rows_before, barren };
+    pub fn map(&self, mapping: &Mapping, sink: &mut impl Sink) -> Result<Tally> {
+        let (run, tally) = (Run::new(mapping)?, Tally::default());
+        let mut mapper =
+            Mapper { run, sink, header: &self.header, rows: self.rows_before, tally, is_invalid: false };
         match &self.rows {
             Rows::Delimited(text, dialect) => delimited::map(text, *dialect, self.position, &mut mapper)?,
             Rows::Columnar(batch) => columnar::map(batch, self.position, &mut mapper)?,
         }
-        Ok(mapper.barren)
+        Ok(mapper.tally)
+    }
+}
+
+impl Tally {
+    pub fn add(&mut self, other: Self) {
+        self.rows += other.rows;
+        self.invalid += other.invalid;
+        self.barren.add(other.barren);
     }
 }
 
@@ -131,12 +158,16 @@ struct Mapper<'a, S> {
     sink: &'a mut S,
     header: &'a Header,
     rows: u64,
-    barren: Barren,
+    tally: Tally,
+    /// Whether the current row has had a problem.
+    is_invalid: bool,
 }
 
 impl<S: Sink> Mapper<'_, S> {
     fn begin_row(&mut self) {
         self.rows += 1;
+        self.tally.rows += 1;
+        self.is_invalid = false;
         self.run.begin_row();
         if let Some(slot) = self.header.columns.row_number {
             self.run.slot(slot).set_typed(self.rows, xsd::INTEGER.as_str());
@@ -150,8 +181,8 @@ impl<S: Sink> Mapper<'_, S> {
         }
         mapped?;
         if self.run.is_barren() {
-            self.barren.count += 1;
-            self.barren.first.get_or_insert_with(|| (place(), self.header.unit));
+            self.tally.barren.count += 1;
+            self.tally.barren.first.get_or_insert_with(|| (place(), self.header.unit));
         }
         for (slot, problem) in self.run.take_problems() {
             let column = self.header.columns.slots.iter().find(|(it, _)| Some(*it) == slot);
@@ -165,6 +196,7 @@ impl<S: Sink> Mapper<'_, S> {
         if !self.sink.is_lenient() {
             return Err(problem);
         }
+        self.tally.invalid += u64::from(!std::mem::replace(&mut self.is_invalid, true));
         self.sink.left_out(problem);
         Ok(())
     }
