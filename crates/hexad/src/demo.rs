@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use hexad_bench::{Class, Graph, Part};
-use hexad_log::LastWrite;
+use hexad_log::{LastWrite, LoggedWrites};
 use hexad_model::CommitNumber;
 use hexad_runtime::Disk;
 use tokio::signal::unix::{SignalKind, signal};
@@ -66,8 +66,10 @@ fn has_write_after(folder: &Folder, commit: CommitNumber) -> Result<bool> {
         let is_later = |write: LastWrite| {
             write.commit > 0 && layout.is_none_or(|it| it.timeline.number_of(write.commit) > commit)
         };
-        if LastWrite::read(&disk)?.is_some_and(is_later) {
-            return Ok(true);
+        match LoggedWrites::read(&disk)? {
+            LoggedWrites::NoLog => {}
+            LoggedWrites::Whole(writes) if !is_later(writes.last) => {}
+            LoggedWrites::Whole(_) | LoggedWrites::Partial { .. } => return Ok(true),
         }
     }
     Ok(false)

@@ -98,7 +98,7 @@ struct Survivor {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    ensure!(args.dir.is_dir(), "there is no folder {}", args.dir.display());
+    ensure!(is_folder(&args.dir)?, "there is no folder {}", args.dir.display());
     let folder = Folder::new(&args.dir)?;
     let config = args.config.as_deref().map_or_else(|| folder.config(), Config::read)?;
     let reports = args.reports.iter().map(|path| read_reports(path)).collect::<Result<Vec<_>>>()?.concat();
@@ -125,12 +125,16 @@ pub fn run(args: Args) -> Result<()> {
         let report = inspect_keeping(&env, &at_hand, history).with_context(|| in_folder(&path))?;
         survivors.extend(report.map(|report| Survivor { path, env, report }));
     }
-    for left_out in lost.iter().flat_map(Disk::new) {
-        survivors.iter_mut().for_each(|it| it.report.count_beyond_undone_in(&left_out.read_only()));
+    // Such a folder may be left out because it cannot be read, and holds no data for this.
+    for path in &lost {
+        let count =
+            |disk: Disk| survivors.iter_mut().try_for_each(|it| it.report.count_beyond_undone_in(&disk));
+        warn_of_numbers(Disk::new(path).map(|disk| disk.read_only()).and_then(count));
     }
     let cluster_disk = args.config.is_none().then(|| Disk::new(&args.dir)).transpose()?;
     if let Some(disk) = &cluster_disk {
-        survivors.iter_mut().for_each(|it| it.report.count_beyond_last_recovery(&disk.read_only()));
+        let disk = disk.read_only();
+        warn_of_numbers(survivors.iter_mut().try_for_each(|it| it.report.count_beyond_last_recovery(&disk)));
     }
     // Otherwise --zone would recover from another zone's data, and set the zone's own aside as if it were lost.
     if args.config.is_none() {
@@ -242,6 +246,20 @@ pub fn run(args: Args) -> Result<()> {
         );
     }
     Ok(())
+}
+
+fn warn_of_numbers(counted: hexad_model::Result<()>) {
+    if let Err(error) = counted {
+        eprintln!("warning: {error}. The new commit numbers may be lower than those of an earlier recovery.");
+    }
+}
+
+/// Unlike [`Path::is_dir`], it fails if the disk cannot say.
+fn is_folder(path: &Path) -> Result<bool> {
+    match path.metadata() {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(false),
+        found => Ok(found.with_context(|| format!("cannot look for {}", path.display()))?.is_dir()),
+    }
 }
 
 /// Those of `members` that run in the plan's cluster, and those that do not answer.

@@ -42,7 +42,7 @@ pub use client::standing::{Standing, StoreProgress};
 pub use client::{CallName, Guess, KeyHold, Log, LogStatus, learn_from_entries, saved_history, saved_layout};
 pub use config::{LogConfig, VOTER_FREE_BYTES_MIN};
 pub use feed::Feed;
-pub use last_write::LastWrite;
+pub use last_write::{IntactWrites, LastWrite, LoggedWrites};
 pub use loads::{
     Confinement, LoadDescription, LoadId, LoadOutcome, LoadRecord, LoadStep, Renumbering, ReservedIds,
     ShardCounters, Staged,

@@ -5,7 +5,8 @@
 //! [`Disk::sync_dir`] on its folder. After a failed sync, what was unsynced may be gone for good, even if a
 //! later sync succeeds.
 //!
-//! An I/O error is always [`Error::Disk`], and is never taken to mean that a file is missing or damaged.
+//! An I/O error is [`Error::Disk`], and is never taken to mean that a file is missing. It means that one is damaged only
+//! through [`Disk::with_unreadable_as_damage`].
 
 mod health;
 mod in_memory;
@@ -32,6 +33,9 @@ pub use self::quota::DiskQuota;
 pub use self::scratch::ScratchFile;
 use self::watched::Watched;
 use crate::ActiveFormat;
+
+/// How often a read must fail in a row before it [counts as damage](Disk::with_unreadable_as_damage).
+const READ_TRIES: usize = 3;
 
 /// Tells one file from all others, for as long as it is open or has a name.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -99,6 +103,7 @@ pub struct Disk {
     /// What errors call the top of the volume, whose path within it is empty.
     top: Arc<Path>,
     is_read_only: bool,
+    is_unreadable_damage: bool,
     format: ActiveFormat,
     /// How many [`ScratchFile`]s hold a descriptor.
     open_scratch_files: Arc<AtomicU64>,
@@ -113,6 +118,7 @@ impl Disk {
             root: PathBuf::new(),
             top,
             is_read_only: false,
+            is_unreadable_damage: false,
             format: ActiveFormat::default(),
             open_scratch_files: Arc::default(),
             quota: None,
@@ -160,6 +166,12 @@ impl Disk {
         Self { is_read_only: true, ..self.clone() }
     }
 
+    /// A handle through which bytes that fail to be read again and again, as on a bad sector, are [`Error::Corrupt`]. It is
+    /// for files that are repaired from elsewhere. What it cannot read still shows nothing.
+    pub fn with_unreadable_as_damage(&self) -> Self {
+        Self { is_unreadable_damage: true, ..self.clone() }
+    }
+
     /// A handle for files that queries write and wait for. See [`Disk::query_stall`].
     pub fn for_spills(&self) -> Self {
         let mut disk = self.clone();
@@ -192,6 +204,7 @@ impl Disk {
             open: self.writable()?.create(&path).map_err(failed("create", &path))?,
             path,
             quota: self.quota.clone(),
+            is_unreadable_damage: self.is_unreadable_damage,
         })
     }
 
@@ -202,6 +215,7 @@ impl Disk {
             open: self.open_file(&path).map_err(failed("open", &path))?,
             path,
             quota: self.quota.clone(),
+            is_unreadable_damage: self.is_unreadable_damage,
         })
     }
 
@@ -229,6 +243,11 @@ impl Disk {
         Ok(())
     }
 
+    /// Whether two paths are names of one file. Both must be there.
+    pub fn is_same_file(&self, one: impl AsRef<Path>, other: impl AsRef<Path>) -> Result<bool> {
+        Ok(self.expected_file_id(&self.root.join(one))? == self.expected_file_id(&self.root.join(other))?)
+    }
+
     /// `path` begins at the top of the volume.
     fn expected_file_id(&self, path: &Path) -> Result<FileId> {
         self.volume.file_id(path).map_err(|error| match error.kind() {
@@ -244,9 +263,12 @@ impl Disk {
         let path = self.root.join(path);
         let open = match self.open_file(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            Err(error) if self.is_unreadable_damage && is_of_device(&error) => (1..READ_TRIES)
+                .find_map(|_| self.open_file(&path).ok())
+                .ok_or_else(|| Error::Corrupt(format!("cannot open {}: {error}", path.display())))?,
             open => open.map_err(failed("open", &path))?,
         };
-        let file = File { open, path, quota: None };
+        let file = File { open, path, quota: None, is_unreadable_damage: self.is_unreadable_damage };
         let mut bytes = vec![0; file.len()? as usize];
         file.read_at(0, &mut bytes)?;
         Ok(Some(bytes))
@@ -357,11 +379,22 @@ pub struct File {
     open: Box<dyn OpenFile>,
     path: PathBuf,
     quota: Option<Arc<DiskQuota>>,
+    is_unreadable_damage: bool,
 }
 
 impl File {
-    /// Fills `buffer`. A file that ends too soon is [`Error::Corrupt`], and any other failure [`Error::Disk`].
+    /// Fills `buffer`. A file that ends too soon is [`Error::Corrupt`], and any other failure [`Error::Disk`], unless it
+    /// [counts as damage](Disk::with_unreadable_as_damage).
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        match self.read_once_at(offset, buffer) {
+            Err(Error::Disk(why)) if self.is_unreadable_damage => (1..READ_TRIES)
+                .find_map(|_| self.read_once_at(offset, buffer).ok())
+                .ok_or(Error::Corrupt(why)),
+            read => read,
+        }
+    }
+
+    fn read_once_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
         let end = offset.saturating_add(buffer.len() as u64);
         self.open.read_at(offset, buffer).map_err(|error| match error.kind() {
             ErrorKind::UnexpectedEof => {
@@ -429,6 +462,11 @@ impl std::fmt::Debug for File {
 
 fn failed(verb: &str, path: &Path) -> impl FnOnce(io::Error) -> Error {
     move |error| Error::Disk(format!("cannot {verb} {}: {error}", path.display()))
+}
+
+/// As opposed to a lack of descriptors, memory or rights, which says nothing of the file.
+fn is_of_device(error: &io::Error) -> bool {
+    rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO)
 }
 
 fn unless_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {

@@ -93,6 +93,22 @@ impl Env {
         }
     }
 
+    /// As [`Env::retry_io`], for reading files that are repaired from elsewhere. If the error lasts, `read` gets one more
+    /// try, in which [what is unreadable is damaged](Disk::with_unreadable_as_damage).
+    pub async fn read_repairable<T: Send + 'static>(
+        &self,
+        read: impl Fn(&Disk) -> Result<T> + Clone + Send + 'static,
+    ) -> Result<T> {
+        match self.retry_io(read.clone()).await {
+            Err(lasting @ Error::Disk(_)) => {
+                let disk = self.disk.with_unreadable_as_damage();
+                let outcome = self.tasks.blocking(move || read(&disk)).await;
+                outcome.map_err(|error| if matches!(error, Error::Corrupt(_)) { lasting } else { error })
+            }
+            outcome => outcome,
+        }
+    }
+
     /// Stops the node at once, because going on could harm what it has stored.
     pub fn halt(&self, error: Error) {
         self.tasks.halt(error);

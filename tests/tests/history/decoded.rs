@@ -33,7 +33,7 @@ pub fn files_with(text: &str, files: &BTreeMap<impl AsRef<Path>, Vec<u8>>) -> Re
                         File::in_memory(bytes.clone(), memory.empty(Pool::Query)),
                         &[id],
                         &cache,
-                    );
+                    )?;
             }
         }
         verdicts.insert(path.to_owned(), has_it);

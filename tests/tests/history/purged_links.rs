@@ -83,9 +83,9 @@ fn kinds_with_link(files: &Files) -> BTreeSet<Kind> {
     let objects = [id_of(DIAGNOSIS, files), id_of_number(MARKER).unwrap()];
     let with_object = [DIAGNOSIS, MARKER].map(|text| files_with(text, files).unwrap()).concat();
     let has_link = |&(path, bytes): &(&PathBuf, &Vec<u8>)| match kind_of(path) {
-        Kind::Run => objects
-            .iter()
-            .any(|&object| has_entry_with(open(bytes, &memory), &[donor, object], &Cache::new(&memory))),
+        Kind::Run => objects.iter().any(|&object| {
+            has_entry_with(open(bytes, &memory), &[donor, object], &Cache::new(&memory)).unwrap()
+        }),
         Kind::Stars => {
             let folder = path.parent().unwrap().file_stem().unwrap();
             let shard: ShardId = folder.to_str().unwrap().parse().unwrap();

@@ -9,7 +9,7 @@ use hexad_node::recovery::{Plan, SetAside};
 use hexad_runtime::Disk;
 
 use super::undo::folder_set_aside;
-use super::{Args, name_machines};
+use super::{Args, is_folder, name_machines};
 use crate::cluster::Folder;
 
 /// Fails if the plan may drop an acknowledged write without the flag for that. The refusal names all that are missing.
@@ -19,8 +19,9 @@ pub fn check(args: &Args, folder: &Folder, listed: &[Member], plan: &Plan) -> Re
     let mut unexamined = Vec::new();
     for member in listed.iter().filter(|it| args.config.is_none() && !plan.survivors().contains(&it.id)) {
         let path = folder.data_dir(member.id);
-        let read = read_left_out(&path, plan);
-        if !matches!(read, Ok(Some(_))) && path.is_dir() {
+        // A passing error must not leave out what the folder shows, since the flags may have been given for less.
+        let read = read_left_out(&path, plan).or_else(|_| read_left_out(&path, plan));
+        if !matches!(read, Ok(Some(_))) && !matches!(is_folder(&path), Ok(false)) {
             match Disk::new(&path).and_then(|disk| SetAside::read_nameless(&disk, member, plan)) {
                 Ok(read) => nameless.push(read),
                 Err(error) => {

@@ -7,7 +7,7 @@ use hexad_node::recovery::undo::{Undo, latest_epoch, may_hold_writes, orders_sin
 use hexad_node::{Identity, Withdrawn};
 use hexad_runtime::Disk;
 
-use super::{Args, set_aside};
+use super::{Args, is_folder, set_aside};
 use crate::cluster::Folder;
 use crate::config::Config;
 
@@ -22,8 +22,10 @@ pub fn run(args: &Args, folder: &Folder, mut config: Config, number: Option<u32>
         None => config.all_entries().iter().map(|it| folder.data_dir(it.member.id)).collect(),
     };
     let mut disks = Vec::new();
-    for path in folders.iter().filter(|path| path.is_dir()) {
-        disks.push((path, Disk::exclusive(path).with_context(|| format!("in {}", path.display()))?));
+    for path in &folders {
+        if is_folder(path)? {
+            disks.push((path, Disk::exclusive(path).with_context(|| format!("in {}", path.display()))?));
+        }
     }
     let number = number.map_or_else(|| only_recovery(&disks), Ok)?;
     ensure!(number >= FIRST_RECOVERED, "no recovery begins epoch {number}");
@@ -48,7 +50,7 @@ pub fn run(args: &Args, folder: &Folder, mut config: Config, number: Option<u32>
     {
         bail!(
             "node {node} has run since the recovery, and may hold writes that the cluster has taken since. Only the logs \
-             of all the voters could tell, and they are not all here; nothing was changed. Add --roll-back to drop any \
+             of all the voters could tell, and they are not all here and undamaged; nothing was changed. Add --roll-back to drop any \
              such writes"
         );
     }
@@ -142,7 +144,7 @@ fn check(args: &Args, disk: &Disk, number: u32) -> Result<Undo> {
 }
 
 fn holds_data(path: &Path) -> Result<bool> {
-    Ok(path.is_dir() && Identity::read(&Disk::new(path)?)?.is_some())
+    Ok(is_folder(path)? && Identity::read(&Disk::new(path)?)?.is_some())
 }
 
 /// The folder with data that `--zone` moved away from `path`, if any.
@@ -151,7 +153,10 @@ pub fn folder_set_aside(path: &Path, number: u32) -> Result<Option<PathBuf>> {
     let asides = std::iter::successors(Some(first), |aside| Some(aside.with_added_extension("again")));
     // A recovery that was repeated may have set an empty folder aside after the real one.
     let mut newest = None;
-    for aside in asides.take_while(|aside| aside.exists()) {
+    for aside in asides {
+        if !aside.try_exists().with_context(|| format!("cannot look for {}", aside.display()))? {
+            break;
+        }
         newest = if holds_data(&aside)? { Some(aside) } else { newest };
     }
     Ok(newest)
@@ -164,7 +169,7 @@ fn bring_back(path: &Path, number: u32) -> Result<()> {
         eprintln!("{} stays where it is, since {} is not empty.", aside.display(), path.display());
         return Ok(());
     }
-    if path.exists() {
+    if path.try_exists()? {
         set_aside(path, &format!("undone-epoch-{number}"))?;
     }
     Undo::Release.apply(&Disk::exclusive(&aside)?)?;

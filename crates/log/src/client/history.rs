@@ -16,11 +16,11 @@ use crate::storage::{Scan, ScanOptions};
 /// if the rest of the folder is from another history. It changes no file, and must come before the node meets a peer.
 pub async fn learn_from_entries(env: &Env) -> Result<()> {
     let scan = |disk: &Disk| {
-        let options = ScanOptions { is_unreadable_damaged: true, through: Commit::MAX };
+        let options = ScanOptions { is_unreadable_damaged: false, through: Commit::MAX };
         Ok(Scan::run(&disk.read_only(), options, |_| Ok(()))?.history())
     };
-    // What cannot be read is for the voter to report. It learns the history too, when it has opened its log.
-    env.retry_io(scan).await.iter().try_for_each(|history| env.net.forks().learn_from_folder(history))
+    // What stays unreadable is for the voter to report. It learns the history too, when it has opened its log.
+    env.read_repairable(scan).await.iter().try_for_each(|history| env.net.forks().learn_from_folder(history))
 }
 
 /// Stops the node once it has met another history to which it must give way.

@@ -438,9 +438,9 @@ impl Log {
         self.0.voter.lock().as_ref()?.view.borrow().disk_problem.clone()
     }
 
-    /// The last write in this node's log. `None` unless it runs a voter that has one.
-    pub fn last_write(&self) -> Option<crate::LastWrite> {
-        crate::LastWrite::of_running(&self.0.voter().ok()?)
+    /// What this node's log says of writes. `None` unless it runs a voter.
+    pub fn logged_writes(&self) -> Option<crate::LoggedWrites> {
+        self.0.voter.lock().as_ref().map(crate::LoggedWrites::of_running)
     }
 
     pub fn status(&self) -> LogStatus {

@@ -16,13 +16,15 @@ use crate::entry::{effect_of, slices_of};
 use crate::feed::narrow::events_for;
 use crate::record::{ShardEvent, Tick};
 use crate::state::{FOUNDING_COMMIT, LayoutChange};
-use crate::storage::{self, Stretch};
+use crate::storage::{self, Listing, Stretch};
 
 /// Where a folder's intact entries are.
 pub struct Frames {
     disk: Disk,
     /// By term, and then by first index.
     stretches: Vec<Stretch>,
+    /// As [`Listing::unreadable`].
+    pub(super) unreadable: Vec<String>,
 }
 
 /// What a plan has to know of a folder's [`Frames`].
@@ -66,9 +68,9 @@ impl Frames {
     /// Reads all files of entries, and changes none. This blocks.
     pub fn find(disk: &Disk) -> Result<Self> {
         let disk = disk.read_only();
-        let mut stretches = storage::all_stretches(&disk)?;
+        let Listing { mut stretches, unreadable } = storage::all_stretches(&disk)?;
         stretches.sort_by_key(|stretch| (stretch.end().term, stretch.before().index));
-        Ok(Self { disk, stretches })
+        Ok(Self { disk, stretches, unreadable })
     }
 
     /// This blocks.

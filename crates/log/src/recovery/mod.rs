@@ -146,7 +146,8 @@ pub fn inspect(disk: &Disk) -> Result<LogReport> {
     };
     let (layout, saved_history) = saved.map(|saved| (saved.layout, saved.history)).unzip();
     layouts.extend(layout);
-    let intact = Frames::find(disk)?.summarize()?;
+    let frames = Frames::find(disk)?;
+    let intact = frames.summarize()?;
     // A note that a start has written in place of a lost one says no more than that did.
     let is_noted = scan.is_ballot_intact() && !scan.has_lost_witness() && scan.note.is_intact();
     // The record may have said that the last entries are committed, and here no other voter may be left to say so.
@@ -178,7 +179,7 @@ pub fn inspect(disk: &Disk) -> Result<LogReport> {
         doubted,
         layouts,
         saved_history: saved_history.unwrap_or_default(),
-        damage: scan.damage.into_iter().chain(unknown_end).collect(),
+        damage: scan.damage.into_iter().chain(unknown_end).chain(frames.unreadable).collect(),
         intact,
         acknowledged_at_most: is_noted.then_some((synced_max.term, synced_max.index)),
     })

@@ -46,7 +46,7 @@ pub(crate) use self::files::{FOLDER, HardState, RaftSnapshot, read_commit_index}
 pub(crate) use self::key_files::{FILTER_BITS_PER_KEY, KeyFiles};
 pub use self::open::is_log_gone;
 pub(crate) use self::open::{DISCARDED_FOLDER, OnDamage, Opened, discard, has_log, open, open_through};
-pub(crate) use self::salvage::{Stretch, all_stretches, continuation, list_stretches};
+pub(crate) use self::salvage::{Listing, Stretch, all_stretches, continuation, list_stretches};
 pub(crate) use self::scan::{Scan, ScanOptions, Scanned};
 use self::segment::Segment;
 use self::synced::SyncedNote;
@@ -118,6 +118,8 @@ pub(crate) struct Store {
     pub is_end_unknown: bool,
     /// The last entry that the voter may have helped to acknowledge before the store was opened.
     pub acknowledged_at_start: Commit,
+    /// The [write that damage may have taken](Scan::doubted_write) by then.
+    pub doubted_write_at_start: Option<crate::LastWrite>,
     /// A segment that holds this commit or an earlier one is closed, however small, so that it can be removed.
     pub purged_through: AtomicU64,
     /// The commit that the zone's base must reach before the [`replaced`] segments go, or 0 if there are none.

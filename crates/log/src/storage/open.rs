@@ -192,6 +192,10 @@ fn set_aside(disk: &Disk, path: &str) -> Result<()> {
     let name = |number| format!("{path}.{number}{SET_ASIDE_SUFFIX}");
     let mut number = 1;
     while disk.exists(name(number))? {
+        // A start that keeps failing later on must not give it another each time.
+        if disk.is_same_file(path, name(number))? {
+            return Ok(());
+        }
         number += 1;
     }
     disk.hard_link(path, name(number))
@@ -206,6 +210,7 @@ pub(super) fn name_before_set_aside(name: &str) -> Option<&str> {
 /// second names, under which they must stay as they are.
 fn finish(disk: &Disk, scan: Scan, has_shared_files: bool) -> Result<Opened> {
     let (synced_at_start, acknowledged_at_start) = (scan.synced_max(), scan.acknowledged_max());
+    let doubted_write_at_start = scan.doubted_write();
     let Scan {
         mut hard_state,
         state,
@@ -265,6 +270,7 @@ fn finish(disk: &Disk, scan: Scan, has_shared_files: bool) -> Result<Opened> {
         synced_at_start,
         is_end_unknown: synced_at_start > synced,
         acknowledged_at_start,
+        doubted_write_at_start,
         purged_through: 0.into(),
         replaced_by: replaced::latest_snapshot(&names).into(),
         tail: Mutex::new(tail),

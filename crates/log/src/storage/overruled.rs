@@ -8,8 +8,9 @@ use hexad_model::{Commit, Error, History, Result};
 use hexad_runtime::Disk;
 use raft::prelude::Entry;
 
-use super::segment::write_frame;
-use super::{Scan, ScanOptions, Store};
+use super::open::name_before_set_aside;
+use super::segment::{Segment, write_frame};
+use super::{Position, Scan, ScanOptions, Store};
 use crate::entry::effect_of;
 
 /// Beside `log`, since only an operator removes what is in it.
@@ -48,11 +49,33 @@ pub(super) fn keep_end_of(
 
 /// Call it before the whole log is removed from a node that knows this `history`. This blocks.
 pub(crate) fn keep_uncommitted(disk: &Disk, history: &History) -> Result<()> {
-    let options = ScanOptions { is_unreadable_damaged: true, through: Commit::MAX };
-    let scan = Scan::run(&disk.read_only(), options, |_| Ok(()))?;
+    let options = ScanOptions { is_unreadable_damaged: false, through: Commit::MAX };
+    let scan = Scan::run(&disk.read_only().with_unreadable_as_damage(), options, |_| Ok(()))?;
     let term_at = |index| history.terms().term_at(index);
+    // The note names the last entry. Unless the cluster has that, those which cannot be read may be overruled too.
+    let Position { term, index } = scan.synced;
+    let is_rival = term_at(index).is_none_or(|own| own.abs_diff(term) > ELECTIONS_MAX);
+    if (scan.has_lost_synced_entries() && is_rival) || (scan.is_end_unbounded() && !scan.has_lost_witness()) {
+        keep_files(disk, scan.synced)?;
+    }
     let overruled = scan.uncommitted().skip_while(|entry| term_at(entry.index) == Some(entry.term));
     keep(disk, &Vec::from_iter(overruled.cloned()), term_at)
+}
+
+/// Keeps all segments of a damaged log that ended with `last`, as they are.
+fn keep_files(disk: &Disk, last: Position) -> Result<()> {
+    for name in disk.list(super::FOLDER)? {
+        let path = format!("{FOLDER}/through-{}-of-term-{}-{name}", last.index, last.term);
+        if Segment::named(name_before_set_aside(&name).unwrap_or(&name)).is_some() {
+            disk.create_dir(FOLDER)?;
+            if !disk.exists(&path)? {
+                disk.hard_link(format!("{}/{name}", super::FOLDER), &path)?;
+            }
+            disk.sync_dir(FOLDER)?;
+            warn_of(&path);
+        }
+    }
+    Ok(())
 }
 
 fn keep(disk: &Disk, overruled: &[Entry], term_at: impl Fn(Commit) -> Option<u64>) -> Result<()> {
@@ -71,9 +94,13 @@ fn keep(disk: &Disk, overruled: &[Entry], term_at: impl Fn(Commit) -> Option<u64
     let path = format!("{FOLDER}/{}-{}-of-term-{}", first.index, last.index, first.term);
     disk.create_dir(FOLDER)?;
     disk.write_atomically(&path, &bytes)?;
+    warn_of(&path);
+    Ok(())
+}
+
+fn warn_of(path: &str) {
     tracing::warn!(
         "the cluster has other commits in place of this node's last entries, which are kept in {path}. If it has been \
          started on old copies of its disks, that may be the only copy of acknowledged writes. Otherwise delete it"
     );
-    Ok(())
 }

@@ -81,9 +81,17 @@ impl Stretch {
     }
 }
 
+/// What was found in some of a voter's files.
+#[derive(Default)]
+pub(crate) struct Listing {
+    pub stretches: Vec<Stretch>,
+    /// Why some of the files cannot be read. They may have been set aside for that very reason.
+    pub unreadable: Vec<String>,
+}
+
 /// What a voter has set aside of the entries from about `first` on, and `with_log`, what its log holds. This blocks.
-pub(crate) fn list_stretches(disk: &Disk, first: Commit, with_log: bool) -> Result<Vec<Stretch>> {
-    let (names, mut stretches) = (disk.list(FOLDER)?, Vec::new());
+pub(crate) fn list_stretches(disk: &Disk, first: Commit, with_log: bool) -> Result<Listing> {
+    let (names, mut listing) = (disk.list(FOLDER)?, Listing::default());
     let begins_of_log = names.iter().filter_map(|name| Some(Segment::named(name)?.first));
     let first_wanted = begins_of_log.filter(|&begins| begins <= first).max().unwrap_or(0);
     for name in &names {
@@ -91,27 +99,30 @@ pub(crate) fn list_stretches(disk: &Disk, first: Commit, with_log: bool) -> Resu
             Some(original) => Segment::named(original).is_some(),
             None => with_log && Segment::named(name).is_some_and(|segment| segment.first >= first_wanted),
         };
-        // The entries of a file that cannot be read may well be readable elsewhere.
-        if is_wanted && let Ok(Some(bytes)) = disk.read(format!("{FOLDER}/{name}")) {
-            stretches.extend(stretches_of(name, &bytes.into())?);
+        if !is_wanted {
+            continue;
+        }
+        match disk.with_unreadable_as_damage().read(format!("{FOLDER}/{name}")) {
+            // Its entries may well be readable elsewhere.
+            Err(Error::Corrupt(why)) => listing.unreadable.push(why),
+            read => listing.stretches.extend(stretches_of(name, &read?.unwrap_or_default().into())?),
         }
     }
-    Ok(stretches)
+    Ok(listing)
 }
 
 /// Every intact entry in a voter's files. This blocks.
-pub(crate) fn all_stretches(disk: &Disk) -> Result<Vec<Stretch>> {
+pub(crate) fn all_stretches(disk: &Disk) -> Result<Listing> {
     // A file may have been set aside because it cannot be read. Any other must not be left out unnoticed.
-    let mut stretches = list_stretches(disk, 0, false)?;
+    let mut listing = list_stretches(disk, 0, false)?;
     for name in &disk.list(FOLDER)? {
-        let read = || disk.read(format!("{FOLDER}/{name}"));
-        let bytes = match Segment::named(name) {
-            Some(_) => read()?,
-            None => replaced::segment_named(name).and_then(|_| read().ok()?),
-        };
-        stretches.extend(stretches_of(name, &bytes.unwrap_or_default().into())?);
+        let is_replaced = replaced::segment_named(name).is_some() && name_before_set_aside(name).is_none();
+        if is_replaced || Segment::named(name).is_some() {
+            let bytes = disk.read(format!("{FOLDER}/{name}"))?.unwrap_or_default();
+            listing.stretches.extend(stretches_of(name, &bytes.into())?);
+        }
     }
-    Ok(stretches)
+    Ok(listing)
 }
 
 fn stretches_of(file: &str, contents: &Bytes) -> Result<Vec<Stretch>> {

@@ -18,6 +18,7 @@ use super::salvage::list_stretches;
 use super::segment::{Frame, Segment, damaged_frames_max, is_unfinished_frame, read_frame};
 use super::synced::{NOTE_FILE, Note, Synced};
 use super::{FOLDER, HardState, KeyFiles, Position, RaftSnapshot, Tail, read_commit_index};
+use crate::LastWrite;
 use crate::entry::effect_of;
 use crate::state::{Generation, State};
 
@@ -214,7 +215,7 @@ impl Scan {
             scan.apply_through(committed, &mut observe)?;
         }
         if scan.synced_max() > scan.synced && scan.damaged_files.is_empty() && !scan.is_end_unbounded() {
-            scan.is_refilled = scan.is_as_long_as_set_aside(disk, &names) == Ok(true);
+            scan.is_refilled = scan.is_as_long_as_set_aside(disk, &names)?;
         }
         if scan.has_lost_synced_entries() && scan.tail.last < options.through {
             let (synced, last) = (scan.synced.index, scan.tail.last);
@@ -286,12 +287,14 @@ impl Scan {
         }
         // Files that were set aside count only if the record which says what they hold may be lost too. They may be
         // no more than the torn write of an earlier power cut.
-        let set_aside = if self.note.is_intact_before_last_write() && !self.is_note_lost {
-            Vec::new()
-        } else {
-            list_stretches(disk, 0, false)?
-        };
-        Ok(set_aside.iter().map(|stretch| stretch.end().index).fold(in_log.max(noted), Commit::max))
+        if self.note.is_intact_before_last_write() && !self.is_note_lost {
+            return Ok(in_log.max(noted));
+        }
+        let set_aside = list_stretches(disk, 0, false)?;
+        if !set_aside.unreadable.is_empty() {
+            return Ok(UNBOUNDED);
+        }
+        Ok(set_aside.stretches.iter().map(|it| it.end().index).fold(in_log.max(noted), Commit::max))
     }
 
     /// Whether the log ends before an entry that was synced, and so may have been acknowledged.
@@ -395,6 +398,32 @@ impl Scan {
         self.known_committed.max(self.hard_state.lost_through).max(self.doubted)
     }
 
+    /// The last entry that may be a write which this voter has helped to acknowledge, if damage keeps it from showing that.
+    pub fn doubted_write(&self) -> Option<LastWrite> {
+        let (end, refilled_at) = (self.tail.last, self.hard_state.stand_in_until);
+        let has_lost_snapshot = self.state.is_none() && !self.segments.is_empty();
+        if self.acknowledged_max() > end
+            || self.has_lost_synced_entries()
+            || refilled_at.index > end
+            || has_lost_snapshot
+        {
+            let doubted = if self.is_end_unbounded() { end + 1 } else { self.doubted };
+            let shown =
+                [self.known_committed, self.hard_state.lost_through, self.last_frame, refilled_at.index];
+            let commit = shown.into_iter().fold(self.synced.index.max(doubted), Commit::max);
+            return Some(LastWrite {
+                commit,
+                term: (commit == self.synced.index).then_some(self.synced.term),
+            });
+        }
+        // The record that called it committed may be what the note has lost.
+        let is_note_doubted = self.note.is_last_record_cut() || self.unwitnessed().is_some();
+        let is_write = |entry: &&Entry| effect_of(entry).is_ok_and(|effect| effect.is_write);
+        let last = self.uncommitted().filter(is_write).last()?;
+        (is_note_doubted && last.index > self.acknowledged_max())
+            .then_some(LastWrite { commit: last.index, term: Some(last.term) })
+    }
+
     /// The entries that are not known to be committed.
     pub fn uncommitted(&self) -> impl Iterator<Item = &Entry> {
         self.tail.cache.iter()
@@ -419,8 +448,12 @@ impl Scan {
     ) -> Result<()> {
         let path = segment.path();
         (self.is_end_garbled, self.is_last_segment_empty) = (false, false);
+        let mut next =
+            Position { term: self.written.term.max(self.tail.snapshot.term), index: segment.first };
         let Some(bytes) = self.unless_damaged(disk.read(&path))?.map(Bytes::from) else {
-            self.has_ended = true;
+            // As if it had been overwritten, and were of any length.
+            (self.has_ended, self.is_end_garbled) = (true, true);
+            (self.written, self.unreadable_through) = (next, UNBOUNDED);
             self.damaged_files.push(path);
             return Ok(());
         };
@@ -430,8 +463,6 @@ impl Scan {
         };
         self.has_ended |= segment.first != self.tail.last + 1;
         let (mut offset, mut intact_end, mut frames_left_out) = (0, 0, 0);
-        let mut next =
-            Position { term: self.written.term.max(self.tail.snapshot.term), index: segment.first };
         while offset < bytes.len() {
             let Some(frame) = read_frame(&bytes, offset).map_err(in_file)? else {
                 (self.has_ended, self.written, offset) = (true, next, offset + 1);

@@ -83,8 +83,7 @@ pub(crate) struct Note {
 impl Note {
     /// A file that cannot be read counts as gone, if there is a copy to take its place. This blocks.
     pub(super) fn read(disk: &Disk) -> Result<Self> {
-        let read =
-            (1..READ_TRIES).fold(disk.read(NOTE_FILE), |read, _| read.or_else(|_| disk.read(NOTE_FILE)));
+        let read = insist(|| disk.read(NOTE_FILE));
         let failure = read.as_ref().err().cloned();
         let mut bytes = read.ok().flatten().unwrap_or_default();
         let records = bytes.as_chunks().0;
@@ -92,8 +91,8 @@ impl Note {
             records.iter().enumerate().rev().find_map(|(at, record)| Some((at, Synced::decode(record)?)));
         let intact_len = last.map_or(0, |(at, _)| (at / COPIES + 1) * WRITE_BYTES);
         let is_whole = last.is_some() && intact_len == bytes.len();
-        let copy =
-            note_copy::read(disk).or_else(|error| if is_whole { Ok(Vec::new()) } else { Err(error) })?;
+        let copy = insist(|| note_copy::read(disk))
+            .or_else(|error| if is_whole { Ok(Vec::new()) } else { Err(error) })?;
         let Some(copied) = copy.first_chunk().and_then(Synced::decode) else {
             return failure.map_or(Ok(Self { bytes, ..Self::default() }), Err);
         };
@@ -156,6 +155,10 @@ impl Note {
     pub(super) fn highest(&self) -> Position {
         self.intact_records().map(|record| record.last).max().unwrap_or_default()
     }
+}
+
+fn insist<T>(read: impl Fn() -> Result<T>) -> Result<T> {
+    (1..READ_TRIES).fold(read(), |outcome, _| outcome.or_else(|_| read()))
 }
 
 fn intact_records(bytes: &[u8]) -> impl DoubleEndedIterator<Item = Synced> {

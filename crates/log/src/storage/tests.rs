@@ -763,7 +763,7 @@ fn raft_snapshot_that_keeps_entries() -> Job {
 }
 
 fn intact_entries(disk: &Disk) -> Vec<Commit> {
-    let stretches = all_stretches(disk).unwrap();
+    let stretches = all_stretches(disk).unwrap().stretches;
     let mut commits = Vec::from_iter(stretches.iter().flat_map(|it| it.before().index + 1..=it.end().index));
     commits.sort_unstable();
     commits

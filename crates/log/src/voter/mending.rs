@@ -64,7 +64,7 @@ pub(super) fn serve(shared: &Arc<Shared>) {
         async move {
             let (_turn, disk) = (turns.acquire().await, env.disk.clone());
             let mut stretches =
-                env.tasks.blocking(move || storage::list_stretches(&disk, first, with_log)).await?;
+                env.tasks.blocking(move || storage::list_stretches(&disk, first, with_log)).await?.stretches;
             stretches.iter_mut().for_each(|stretch| stretch.confirm(commit.unwrap_or_default()));
             Ok(stretches)
         }

@@ -105,6 +105,11 @@ pub(crate) fn intact_files(disk: &Disk) -> Result<Vec<(LoadId, ShardId, String)>
 }
 
 /// This blocks.
+pub(crate) fn is_staged(disk: &Disk, load: LoadId, shard: ShardId, name: &str) -> Result<bool> {
+    Ok(is_staged_name(name) && disk.exists(shard_folder(load, shard).join(name))?)
+}
+
+/// This blocks.
 pub(crate) fn open_staged(disk: &Disk, load: LoadId, shard: ShardId, name: &str) -> Result<File> {
     check_name(name)?;
     disk.open(shard_folder(load, shard).join(name))

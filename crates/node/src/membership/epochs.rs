@@ -18,7 +18,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use hexad_log::LastWrite;
+use hexad_log::{LastWrite, LoggedWrites};
 use hexad_model::{Commit, Epoch, Error, Member, NodeId, Result};
 use hexad_runtime::{Disk, Message, TrafficClass};
 use hexad_stored::{Stored, Syntax};
@@ -267,15 +267,25 @@ impl Meeting {
 }
 
 impl Bootstrap {
-    /// `None` while the folder is empty.
-    async fn standing(&self) -> Option<Standing> {
+    /// What this node shows to those of the `other` epoch. `None` while the folder is empty.
+    ///
+    /// A write that damage may hide counts on the old side, and not on the new. Either way it is the recovered cluster
+    /// that stops, which loses nothing.
+    async fn standing(&self, other: Option<Epoch>) -> Option<Standing> {
         let identity = self.0.identity.get()?;
-        let last_write = match self.0.log.get() {
-            Some(log) => log.last_write(),
-            None => {
-                let read = async || self.env().retry_io(LastWrite::read).await.ok().flatten();
-                *self.0.saved_last_write.get_or_init(read).await
+        let is_old = other.is_some_and(|other| other.supersedes(identity.epoch));
+        let read = || self.env().read_repairable(LoggedWrites::read);
+        let writes = match self.0.log.get().map(|log| log.logged_writes()) {
+            None => self.0.saved_writes.get_or_try_init(read).await.ok().copied(),
+            // Its voter may be failing to open the log.
+            Some(None) if is_old && !self.members(|it| it.voter && it.id == identity.node).is_empty() => {
+                read().await.ok()
             }
+            Some(running) => running,
+        };
+        let last_write = match is_old {
+            true => writes.and_then(LoggedWrites::last_possible),
+            false => writes.and_then(LoggedWrites::intact).map(|intact| intact.last),
         };
         let voters = self.layout().map_or(0, |layout| layout.placement.voters().count());
         Some(Standing { epoch: identity.epoch, recovery: identity.recovery.clone(), last_write, voters })
@@ -283,7 +293,7 @@ impl Bootstrap {
 
     /// Answers a node that has met this one's epoch. It may stop on the answer, so this node keeps what it was told.
     pub(super) async fn answer_standing(&self, theirs: Standing) -> Option<Standing> {
-        let own = self.standing().await?;
+        let own = self.standing(Some(theirs.epoch)).await?;
         if own.epoch.supersedes(theirs.epoch) {
             // In a task, since the caller may not wait for it.
             let (this, (reply, answer)) = (self.clone(), oneshot::channel());
@@ -349,7 +359,7 @@ impl Bootstrap {
     /// Compares this node's epoch with `other`, an earlier or a later one of the same cluster. Fails if this node is to
     /// stop, after noting that in its folder.
     pub(super) async fn meet(&self, other: Epoch) -> Result<()> {
-        let own = self.standing().await.expect("a node that is in an epoch has an identity");
+        let own = self.standing(Some(other)).await.expect("a node that is in an epoch has an identity");
         let is_old = other.supersedes(own.epoch);
         let (old, new) = if is_old { (own.epoch, other) } else { (other, own.epoch) };
         // The caller may be out of this node's reach, or not in its file.

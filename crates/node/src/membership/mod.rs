@@ -39,7 +39,7 @@ use std::future::ready;
 use std::sync::{Arc, OnceLock};
 
 use futures::future::BoxFuture;
-use hexad_log::{LastWrite, Log};
+use hexad_log::{Log, LoggedWrites};
 use hexad_model::{Epoch, Error, Layout, Result};
 use hexad_runtime::{Disk, Env};
 use tokio::sync::{Mutex, OnceCell, SetOnce, watch};
@@ -75,7 +75,7 @@ struct Shared {
     log: OnceLock<Log>,
     /// What the folder held at the start. They stand in for the log until the node runs.
     saved_layout: OnceLock<Option<Arc<Layout>>>,
-    saved_last_write: OnceCell<Option<LastWrite>>,
+    saved_writes: OnceCell<LoggedWrites>,
     /// Of the nodes of the other epoch that last called on this one, the one that has come furthest.
     caller: watch::Sender<Option<Standing>>,
     /// An old node with writes that the recovery lacks, until it is known which side stops.
@@ -109,7 +109,7 @@ impl Bootstrap {
             announced: parking_lot::Mutex::default(),
             log: OnceLock::new(),
             saved_layout: OnceLock::new(),
-            saved_last_write: OnceCell::new(),
+            saved_writes: OnceCell::new(),
             caller: watch::Sender::default(),
             reminder: watch::Sender::default(),
             contest: SetOnce::new(),

@@ -76,7 +76,7 @@ pub struct Upgrade {
 pub(super) fn answer_peers(node: &Node) {
     let (log, kept) = (node.log().clone(), node.identity().recovery.as_ref().map_or(0, |it| it.commit));
     node.env().net.handle(move |_, AskWrittenSinceRecovery| {
-        ready(Ok(log.last_write().is_some_and(|write| write.commit > kept)))
+        ready(Ok(log.logged_writes().and_then(|it| it.intact()).is_some_and(|it| it.last.commit > kept)))
     });
     node.env().net.handle(|_, AskNewestFormat| ready(Ok(Format::NEWEST)));
     let after_12 = node.identity().is_from_format_12.then_some(Format::NEWEST);

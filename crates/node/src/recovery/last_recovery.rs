@@ -25,11 +25,12 @@ impl Stored for LastRecovery {
 }
 
 impl Report {
-    /// Has the new commits' numbers pass those of the last recovery, if its note can be read. This blocks.
-    pub fn count_beyond_last_recovery(&mut self, cluster: &Disk) {
-        if let Ok(Some(LastRecovery { first_number })) = cluster.read_record(FILE) {
+    /// Has the new commits' numbers pass those of the last recovery, if there is a note of it. This blocks.
+    pub fn count_beyond_last_recovery(&mut self, cluster: &Disk) -> Result<()> {
+        if let Some(LastRecovery { first_number }) = cluster.read_record(FILE)? {
             self.unix_us = Timeline::pass_number(first_number, self.unix_us).0;
         }
+        Ok(())
     }
 }
 

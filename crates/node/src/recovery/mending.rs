@@ -114,7 +114,7 @@ impl Mending {
         let shard = folder.shard;
         let mut store =
             DamagedStore::inspect(env, &path.to_string_lossy(), shard, &cache, Unreadable::Fails)?;
-        if store.check_repairable(&[]).is_ok() {
+        if store.is_repairable_alone()? {
             return Ok(Self { store, donors: Vec::new(), lost_side: None });
         }
 
@@ -146,7 +146,7 @@ impl Mending {
         store.patch_dictionary(&donors, &*logged)?;
         store.rebuild_dictionary_runs(&donors, logged, &Arc::new(erased))?;
 
-        let Some(side) = store.lost_side(&donors) else {
+        let Some(side) = store.lost_side(&donors)? else {
             return Ok(Self { store, donors, lost_side: None });
         };
         donors.extend(inspect_all(env, &disks, &cache, |other| !other.overlaps(shard))?);
@@ -224,10 +224,17 @@ fn for_each_logged_term(
         }
         ShardEvent::Erase(_) => Ok(()),
         ShardEvent::Adopt { load, files, .. } => {
-            let open =
-                |name| disks.iter().filter_map(move |disk| load::open_staged(disk, load, shard, name).ok());
-            let mut staged = files.iter().map(String::as_str).flat_map(open);
-            staged.try_for_each(|file| for_each_term_in(file, commit, cache, &mut *visit))
+            for (name, disk) in files.iter().flat_map(|name| disks.iter().map(move |disk| (name, disk))) {
+                if load::is_staged(disk, load, shard, name)? {
+                    for_each_term_in(
+                        load::open_staged(disk, load, shard, name)?,
+                        commit,
+                        cache,
+                        &mut *visit,
+                    )?;
+                }
+            }
+            Ok(())
         }
     })
 }

@@ -51,8 +51,9 @@ impl Report {
     }
 
     /// Has the new commits' numbers also pass those of the recoveries that another folder has undone. This blocks.
-    pub fn count_beyond_undone_in(&mut self, other: &Disk) {
-        self.unix_us = number_beyond_undone(other, self.unix_us).map_or(self.unix_us, |number| number.0);
+    pub fn count_beyond_undone_in(&mut self, other: &Disk) -> Result<()> {
+        self.unix_us = number_beyond_undone(other, self.unix_us)?.map_or(self.unix_us, |number| number.0);
+        Ok(())
     }
 
     /// The store in `folder`, if it is damaged and has to be repaired before it is used.
@@ -131,7 +132,7 @@ pub fn inspect_beside(env: &Env, other_folders: &[Disk]) -> Result<Option<Report
 /// As [`inspect_beside`], with a choice of the history that a lost side is built with.
 pub fn inspect_keeping(env: &Env, other_folders: &[Disk], kept: KeptHistory) -> Result<Option<Report>> {
     let now_us = env.clock.now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as u64);
-    let unix_us = number_beyond_undone(&env.disk.read_only(), now_us).map_or(now_us, |number| number.0);
+    let unix_us = number_beyond_undone(&env.disk.read_only(), now_us)?.map_or(now_us, |number| number.0);
     let env = &Env { disk: before_recovery(&env.disk)?, ..env.clone() };
     let Some((identity, is_from_copy)) = read_identity(&env.disk)? else { return Ok(None) };
     let (mut stores, mut damaged_stores, mut damage) = (Vec::new(), Vec::new(), Vec::new());

@@ -4,8 +4,8 @@
 //! nothing in their own folders shows that. Only the log and the stores' manifests are read, so a large folder costs
 //! little, and a damaged store does not stand in the way.
 
-use hexad_log::LastWrite;
 use hexad_log::recovery::{self as log, LogReport};
+use hexad_log::{IntactWrites, LoggedWrites};
 use hexad_model::{Commit, CommitNumber, Epoch, Error, Layout, Member, NodeId, Result, ShardId};
 use hexad_runtime::Disk;
 use hexad_store::Lineage;
@@ -26,7 +26,8 @@ pub struct SetAside {
     pub(super) log: LogReport,
     /// Its own epoch, or a later one that its node has met.
     latest_epoch: Epoch,
-    last_write: Option<LastWrite>,
+    /// What its log hides beyond these, `log` shows as a doubt.
+    writes: Option<IntactWrites>,
     noted: NotedCommits,
     /// Each with the last commit that its store has synced.
     lineages: Vec<(Lineage, Commit)>,
@@ -62,7 +63,7 @@ impl SetAside {
             noted: NotedCommits::read(disk, identity.epoch)?,
             identity,
             log: log::inspect(disk)?,
-            last_write: LastWrite::read(disk)?,
+            writes: LoggedWrites::read(disk)?.intact(),
             lineages,
             shards: stores.iter().map(|folder| folder.shard).collect(),
         })
@@ -82,7 +83,7 @@ impl SetAside {
         (self.histories().map(|history| history.through))
             .chain(of_layout)
             .chain([self.noted.shown.commit])
-            .chain(self.last_write.map(|write| write.commit))
+            .chain(self.writes.map(|writes| writes.last.commit))
             .fold(self.log.known_committed.max(self.identity.known_commit), Commit::max)
     }
 
@@ -113,8 +114,7 @@ impl SetAside {
 
     /// The commit up to which its log proves that nothing was written after `commit`.
     fn idle_through(&self, commit: Commit) -> Option<Commit> {
-        let committed = self.log.entries.as_ref()?.committed;
-        (self.last_write?.commit <= commit).then_some(committed)
+        self.writes.filter(|writes| writes.last.commit <= commit).map(|writes| writes.through)
     }
 }
 

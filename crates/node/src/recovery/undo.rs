@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use hexad_log::{LastWrite, saved_layout};
+use hexad_log::{LoggedWrites, saved_layout};
 use hexad_model::{CommitNumber, Error, Layout, NodeId, Result};
 use hexad_runtime::Disk;
 
@@ -45,9 +45,10 @@ pub fn write_since(disk: &Disk, number: u32) -> Result<Option<CommitNumber>> {
     if original_files(disk)?.is_some() {
         return Ok(None);
     }
-    let last = LastWrite::read(disk)?.map(|write| write.commit).filter(|&commit| commit > recovery.commit);
-    let layout = || hexad_log::saved_layout(disk).ok().flatten();
-    Ok(last.map(|commit| layout().map(|it| it.timeline.clone()).unwrap_or_default().number_of(commit)))
+    // Damage may hide a later one, which is for `may_hold_writes` to say.
+    let shown = LoggedWrites::read(disk)?.intact().map(|writes| writes.last.commit);
+    let Some(commit) = shown.filter(|&commit| commit > recovery.commit) else { return Ok(None) };
+    Ok(Some(newest_layout(disk)?.map(|it| it.timeline).unwrap_or_default().number_of(commit)))
 }
 
 /// What has been ordered since the recovery into epoch `number`, other than writes, and is taken back by these steps.
@@ -73,11 +74,14 @@ pub fn orders_since<'a>(
     Ok(former.zip(present).map(|(kept, dropped)| dropped_orders(kept, dropped, shared)).unwrap_or_default())
 }
 
-/// A number above those of the recoveries that the folder has undone, as far as their files can be read. This blocks.
-pub(super) fn number_beyond_undone(disk: &Disk, now_unix_us: u64) -> Option<CommitNumber> {
-    let layout_in = |name| saved_layout(&disk.within(format!("{UNDONE_FOLDER}/{name}"))).ok().flatten();
-    let layouts = disk.list(UNDONE_FOLDER).ok()?.into_iter().filter_map(layout_in);
-    layouts.map(|layout| layout.timeline.number_far_beyond(layout.version, now_unix_us)).max()
+/// A number above those of the recoveries that the folder has undone, as far as their files are intact. This blocks.
+pub(super) fn number_beyond_undone(disk: &Disk, now_unix_us: u64) -> Result<Option<CommitNumber>> {
+    let (disk, mut highest) = (disk.with_unreadable_as_damage(), None);
+    for name in disk.list(UNDONE_FOLDER)?.iter().filter(|name| name.parse::<u32>().is_ok()) {
+        let layout = saved_layout(&disk.within(format!("{UNDONE_FOLDER}/{name}")))?;
+        highest = highest.max(layout.map(|it| it.timeline.number_far_beyond(it.version, now_unix_us)));
+    }
+    Ok(highest)
 }
 
 fn newest_layout(disk: &Disk) -> Result<Option<Layout>> {
@@ -89,7 +93,7 @@ fn newest_layout(disk: &Disk) -> Result<Option<Layout>> {
 /// The first of these folders' nodes that has run in epoch `number`, unless they prove that it has taken no write.
 /// Call it if no log [shows one](write_since). This blocks.
 ///
-/// Most folders have no log, and a voter's may lag. So the proof takes the logs of all the voters, or layouts in which
+/// Most folders have no log, and a voter's may lag. So the proof takes the whole logs of all the voters, or layouts in which
 /// the cluster still refuses writes.
 pub fn may_hold_writes(disks: &[&Disk], number: u32) -> Result<Option<NodeId>> {
     let (mut in_doubt, mut logs, mut layouts) = (None, BTreeSet::new(), Vec::new());
@@ -99,11 +103,12 @@ pub fn may_hold_writes(disks: &[&Disk], number: u32) -> Result<Option<NodeId>> {
         if original_files(disk)?.is_some() {
             continue;
         }
-        let layout = saved_layout(disk)?.filter(|layout| layout.version > recovery.commit);
-        if !layout.as_ref().is_some_and(|layout| layout.awaits_second_zone) {
+        let layout = newest_layout(disk)?.filter(|layout| layout.version > recovery.commit);
+        // If the saved layout is damaged, so may the entries be that ended the wait.
+        if saved_layout(disk)?.is_none() || !layout.as_ref().is_some_and(|layout| layout.awaits_second_zone) {
             in_doubt.get_or_insert(identity.node);
         }
-        if !identity.has_lost_log && LastWrite::read(disk)?.is_some() {
+        if !identity.has_lost_log && matches!(LoggedWrites::read(disk)?, LoggedWrites::Whole(_)) {
             logs.insert(identity.node);
         }
         layouts.extend(layout);

@@ -29,7 +29,11 @@ fn has_file(world: &World, part_of_name: &str) -> bool {
 
 async fn wait_for_raft_snapshot(cluster: &TestCluster) {
     let log = cluster.node(1).log().clone();
-    cluster.wait_until("node 1 votes", || log.last_write().is_some() && !log.status().is_abstaining).await;
+    cluster
+        .wait_until("node 1 votes", || {
+            log.logged_writes().and_then(|it| it.intact()).is_some() && !log.status().is_abstaining
+        })
+        .await;
     sleep(Duration::from_secs(2)).await;
 }
 

@@ -13,6 +13,7 @@ mod clears;
 mod confined;
 mod damage;
 mod extras;
+mod failed_reads;
 mod failover;
 mod fetch_faults;
 mod full_disks;

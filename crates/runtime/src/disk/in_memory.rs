@@ -15,6 +15,7 @@ impl File {
     pub fn in_memory(bytes: Vec<u8>, charge: Reservation) -> Self {
         Self {
             quota: None,
+            is_unreadable_damage: false,
             open: Box::new(InMemory { bytes, _charge: charge }),
             path: "a file in memory".into(),
         }

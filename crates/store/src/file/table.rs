@@ -15,6 +15,13 @@ use crate::cache::{Cache, CacheSlots, Page};
 use crate::codec::{Block, IndexBlock, LONG_BYTES};
 use crate::entry::{Key, precedes};
 
+fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
+    match read {
+        Err(Error::Corrupt(_)) => Ok(None),
+        read => read.map(Some),
+    }
+}
+
 /// How much of a table comes before some point. Estimates are differences of these.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Rank {
@@ -95,22 +102,22 @@ impl Directory {
         }
     }
 
-    /// For each of the table's pages that cannot be read, the values of the first column that it may hold.
-    pub fn lost_firsts(&self, file: &File) -> Vec<RangeInclusive<u64>> {
+    /// For each of the table's damaged pages, the values of the first column that it may hold.
+    pub fn lost_firsts(&self, file: &File) -> Result<Vec<RangeInclusive<u64>>> {
         let (mut lost, mut start) = (Vec::new(), 0);
         for (index, &[end, ..]) in self.lasts.iter().enumerate() {
-            match self.read_index_page(file, index) {
-                Err(_) => lost.push(start..=end),
-                Ok((blocks, _)) => {
+            match unless_damaged(self.read_index_page(file, index))? {
+                None => lost.push(start..=end),
+                Some((blocks, _)) => {
                     for ((extent, _), &[end, ..]) in blocks.pages.iter().zip(&blocks.lasts) {
-                        lost.extend(extent.read(file).is_err().then_some(start..=end));
+                        lost.extend(unless_damaged(extent.read(file))?.is_none().then_some(start..=end));
                         start = end;
                     }
                 }
             }
             start = end;
         }
-        lost
+        Ok(lost)
     }
 
     /// Checks an index page and its blocks on disk. Returns the bytes read.
@@ -294,15 +301,19 @@ impl<B: Block> Table<B> {
         Ok(())
     }
 
-    /// The blocks that can still be read, in order, each with what it shares. It passes the cache by.
-    pub fn readable_blocks(&self) -> impl Iterator<Item = (B, Arc<B::Shared>)> {
-        let index_pages = (0..self.index_pages.len()).filter_map(|index| self.read_index_page(index).ok());
-        index_pages.flat_map(move |page| {
-            (0..page.blocks.len()).filter_map(move |index| {
-                let block = page.extent(index).read(&self.file).and_then(B::decode).ok()?;
-                Some((block, page.shared.clone()))
+    /// The blocks in order, each with what it shares, or why it cannot be read. It passes the cache by.
+    pub fn all_blocks(&self) -> impl Iterator<Item = Result<(B, Arc<B::Shared>)>> {
+        (0..self.index_pages.len()).map(|index| self.read_index_page(index)).flat_map(move |page| {
+            (0..page.as_ref().map_or(1, |page| page.blocks.len())).map(move |index| {
+                let page = page.as_ref().map_err(Error::clone)?;
+                Ok((page.extent(index).read(&self.file).and_then(B::decode)?, page.shared.clone()))
             })
         })
+    }
+
+    /// As [`Self::all_blocks`], without those that are damaged. An I/O error is passed on, since that block may be sound.
+    pub fn readable_blocks(&self) -> impl Iterator<Item = Result<(B, Arc<B::Shared>)>> {
+        self.all_blocks().filter_map(|read| unless_damaged(read).transpose())
     }
 
     /// The first block that ends at or after `key`, and the rank of its first entry.

@@ -17,7 +17,7 @@ use crate::run::{Run, Runs};
 pub(super) fn sources<'a>(
     own: &'a DamagedStore,
     donors: &'a [DamagedStore],
-) -> Option<Vec<(ShardId, &'a DamagedStore)>> {
+) -> Result<Option<Vec<(ShardId, &'a DamagedStore)>>> {
     let own_term = own.manifest.lineage.terms.term_at(own.durable());
     let has_every_commit = |donor: &&DamagedStore| {
         donor.durable() >= own.durable()
@@ -25,22 +25,23 @@ pub(super) fn sources<'a>(
             && donor.manifest.purged.erased_at <= own.durable()
     };
     let stores = [own].into_iter().chain(donors.iter().filter(has_every_commit));
-    let stores: Vec<_> = stores.map(|store| (store, intact_buckets(store))).collect();
+    let stores = stores.map(|store| Ok((store, intact_buckets(store)?))).collect::<Result<Vec<_>>>()?;
     let (mut sources, ShardId { mut start, end }) = (Vec::new(), own.manifest.shard);
     while start < end {
         // The longest stretch, so that few pages are read twice.
         let reach =
             |intact: &[bool]| (start..end).find(|&bucket| !intact[usize::from(bucket)]).unwrap_or(end);
         let reaches = stores.iter().map(|(store, intact)| (reach(intact), *store));
-        let (reach, store) = reaches.max_by_key(|&(reach, _)| reach).filter(|&(reach, _)| reach > start)?;
+        let best = reaches.max_by_key(|&(reach, _)| reach).filter(|&(reach, _)| reach > start);
+        let Some((reach, store)) = best else { return Ok(None) };
         sources.push((ShardId { start, end: reach }, store));
         start = reach;
     }
-    Some(sources)
+    Ok(Some(sources))
 }
 
 /// For each bucket, whether every page that may hold some of its terms can be read.
-fn intact_buckets(store: &DamagedStore) -> Vec<bool> {
+fn intact_buckets(store: &DamagedStore) -> Result<Vec<bool>> {
     let mut intact =
         Vec::from_iter((0..BUCKETS).map(|bucket| store.manifest.shard.contains(bucket as Bucket)));
     for Inspected { name, run, .. } in
@@ -56,14 +57,14 @@ fn intact_buckets(store: &DamagedStore) -> Vec<bool> {
             (run.hashes.index_pages(), bucket_of_hash_key),
         ];
         for (directory, bucket_of) in tables {
-            for keys in directory.lost_firsts(&run.file.file) {
+            for keys in directory.lost_firsts(&run.file.file)? {
                 intact
                     [usize::from(bucket_of(*keys.start()).max(start))..=usize::from(bucket_of(*keys.end()))]
                     .fill(false);
             }
         }
     }
-    intact
+    Ok(intact)
 }
 
 /// Writes one run into `folder`, of the terms up to the commit `through`.

@@ -37,7 +37,7 @@ pub(crate) use self::sort::Sorter;
 use self::sort::sort;
 use crate::Cache;
 use crate::copy::{HighestIds, ListedIds};
-use crate::file::{Sink, id_of_term_key};
+use crate::file::{Arrival, Sink, id_of_term_key};
 use crate::folder::NewFolder;
 use crate::manifest::{Lineage, Manifest};
 use crate::piece::{DictionaryPiece, Piece, PieceFile, PieceName, piece_bytes, piece_name};
@@ -130,6 +130,13 @@ impl DamagedStore {
                 Err(error @ Error::Disk(_)) if unreadable == Unreadable::IsDamage => Some(error),
                 Err(error) => return Err(error),
             };
+            // A repair passes over only what is damaged, so the bad sectors must show as that.
+            let opened = match (&damage, unreadable) {
+                (Some(_), Unreadable::IsDamage) => {
+                    Piece::open_listed(&env.disk.with_unreadable_as_damage(), dir, name, cache)
+                }
+                _ => opened,
+            };
             runs.push(Inspected {
                 name: name.clone(),
                 path: format!("{dir}/{}", piece_name(name.number)),
@@ -179,28 +186,40 @@ impl DamagedStore {
     /// No lower than [`ShardStore::highest_ids`](crate::ShardStore::highest_ids) after a repair. This blocks.
     pub fn highest_ids(&self, donors: &[Self], listed_by: ListedIds) -> Result<Vec<Id>> {
         let mut highest = HighestIds::default();
-        for run in self.dictionary_sources(donors).into_iter().flat_map(Self::dictionary_pieces) {
-            for (block, symbols) in run.terms.readable_blocks() {
-                highest.note_block(&block, &symbols, listed_by)?;
+        for Inspected { run, damage, .. } in self.dictionary_sources(donors)?.iter().flat_map(|it| &it.runs) {
+            let Some(Piece::Dictionary(run)) = run else { continue };
+            for read in run.terms.all_blocks() {
+                match read {
+                    // Its terms are in a patch, a rebuild or a donor.
+                    Err(Error::Corrupt(_)) if damage.is_some() => {}
+                    read => {
+                        read.and_then(|(block, symbols)| highest.note_block(&block, &symbols, listed_by))?
+                    }
+                }
             }
         }
-        for Inspected { patch, rebuild, .. } in &self.runs {
-            patch.iter().flat_map(Patch::terms).for_each(|(id, term)| highest.note_term(id, term, listed_by));
-            if let Some(rebuild) = rebuild {
-                rebuild.for_each_term(|arrival, text| {
-                    highest.note_term(id_of_term_key(arrival.key), TermRef::from_encoded(text), listed_by);
-                    Ok(())
-                })?;
+        let mut note = |arrival: Arrival, text: &str| {
+            highest.note_term(id_of_term_key(arrival.key), TermRef::from_encoded(text), listed_by);
+            Ok(())
+        };
+        for Inspected { patch, rebuild, run, .. } in &self.runs {
+            match (rebuild, patch, run) {
+                (Some(rebuild), ..) => rebuild.for_each_term(&mut note)?,
+                (None, Some(patch), Some(Piece::Dictionary(run))) => patch.for_each_term(run, &mut note)?,
+                _ => {}
             }
         }
         Ok(highest.into_vec())
     }
 
     /// The stores that a repair takes the dictionary from.
-    fn dictionary_sources<'a>(&'a self, donors: &'a [Self]) -> Vec<&'a Self> {
-        let ranges = self.damage_to(None).and_then(|_| dictionary::sources(self, donors)).unwrap_or_default();
+    fn dictionary_sources<'a>(&'a self, donors: &'a [Self]) -> Result<Vec<&'a Self>> {
+        let ranges = match self.damage_to(None) {
+            Some(damage) => dictionary::sources(self, donors)?.ok_or_else(|| damage.clone())?,
+            None => Vec::new(),
+        };
         let is_used = |donor: &&Self| ranges.iter().any(|&(_, source)| std::ptr::eq(source, *donor));
-        donors.iter().filter(is_used).chain([self]).collect()
+        Ok(donors.iter().filter(is_used).chain([self]).collect())
     }
 
     /// Looks for the entries that the dictionary has lost: in its own pages, in those of `donors`, and among what
@@ -320,16 +339,27 @@ impl DamagedStore {
         self.check_repairable_without(None, donors)
     }
 
+    /// Whether a repair needs no donor. This blocks.
+    pub fn is_repairable_alone(&self) -> Result<bool> {
+        Ok(self.lasting_damage(None, &[])?.is_none())
+    }
+
     fn check_repairable_without(&self, left_out: Option<Side>, donors: &[Self]) -> Result<()> {
+        self.lasting_damage(left_out, donors)?.cloned().map_or(Ok(()), Err)
+    }
+
+    /// The first damage that nothing makes up for, other than to the side that is `left_out`. It fails if it cannot tell.
+    fn lasting_damage(&self, left_out: Option<Side>, donors: &[Self]) -> Result<Option<&Error>> {
         for Inspected { name, damage, .. } in &self.runs {
             if let Some((order, damage)) = name.order.zip(damage.as_ref())
                 && Some(order.side()) != left_out
+                && self.sound_order_of(order.side()).is_none()
             {
-                self.sound_order_of(order.side()).ok_or_else(|| damage.clone())?;
+                return Ok(Some(damage));
             }
         }
-        self.damage_to(None)
-            .map_or(Ok(()), |damage| dictionary::sources(self, donors).map(drop).ok_or(damage.clone()))
+        let Some(damage) = self.damage_to(None) else { return Ok(None) };
+        Ok(dictionary::sources(self, donors)?.is_none().then_some(damage))
     }
 
     /// Writes a sound store with the same history into `dir`, in place of anything there. This blocks.
@@ -370,7 +400,7 @@ impl DamagedStore {
             }
         }
         if let Some(damage) = self.damage_to(None) {
-            let sources = dictionary::sources(self, donors).ok_or_else(|| damage.clone())?;
+            let sources = dictionary::sources(self, donors)?.ok_or_else(|| damage.clone())?;
             manifest
                 .runs
                 .extend(dictionary::write(&sources, &mut folder, self.durable(), piece_bytes)?.names());

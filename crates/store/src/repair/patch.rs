@@ -39,8 +39,8 @@ impl Patch {
         room_bytes: &mut usize,
         offer_terms: impl FnOnce(TermVisitor<'_>) -> Result<()>,
     ) -> Result<Option<Self>> {
-        let [lost_terms, lost_hashes] =
-            [run.terms.index_pages(), run.hashes.index_pages()].map(|it| it.lost_firsts(&run.file.file));
+        let lost_terms = run.terms.index_pages().lost_firsts(&run.file.file)?;
+        let lost_hashes = run.hashes.index_pages().lost_firsts(&run.file.file)?;
         let mut has_room = |bytes: usize| {
             *room_bytes = room_bytes.saturating_sub(ENTRY_BYTES + bytes);
             *room_bytes > 0
@@ -48,12 +48,13 @@ impl Patch {
 
         // The ends of a lost range are shared with the pages beside it, so some of its entries may be readable.
         let (mut wanted, mut listed, mut hash_count) = (BTreeMap::new(), BTreeSet::new(), 0);
-        for entry in readable_hashes(run) {
+        for_each_readable_hash(run, |entry| {
             let key = term_key(id_of_hash_entry(&entry));
             wanted.extend((is_within(&lost_terms, key) && has_room(0)).then_some((key, entry[0])));
             listed.extend((is_within(&lost_hashes, entry[0]) && has_room(0)).then_some(entry));
             hash_count += 1;
-        }
+            Ok(())
+        })?;
         let (mut unlisted, mut term_count) = (Vec::new(), 0);
         for_each_readable_term(run, |_, id, term| {
             wanted.remove(&term_key(id));
@@ -89,29 +90,24 @@ impl Patch {
         Ok((is_whole && !has_twins && has_room(0)).then_some(Self { terms, hashes }))
     }
 
-    /// The terms that the run has lost.
-    pub fn terms(&self) -> impl Iterator<Item = (Id, TermRef<'_>)> {
-        self.terms.iter().map(|(&key, (_, text))| (id_of_term_key(key), TermRef::from_encoded(text)))
-    }
-
     /// Writes a sound run with the same entries as `run` had.
     pub fn write(&self, run: &DictionaryPiece, sink: Sink) -> Result<()> {
         let mut writer = sink.into_dictionary();
         self.for_each_term(run, |arrival, term| writer.push_term(arrival, term))?;
         let (mut lost, mut count) = (self.hashes.iter().peekable(), self.hashes.len() as u64);
-        for entry in readable_hashes(run) {
+        for_each_readable_hash(run, |entry| {
             std::iter::from_fn(|| lost.next_if(|it| it[0] < entry[0]))
                 .try_for_each(|it| writer.push_hash(*it))?;
-            writer.push_hash(entry)?;
             count += 1;
-        }
+            writer.push_hash(entry)
+        })?;
         lost.try_for_each(|entry| writer.push_hash(*entry))?;
         check_count(run, count, run.hashes.end().entries)?;
         writer.finish()?.finish()
     }
 
-    /// In the order of their keys.
-    fn for_each_term(
+    /// Visits all the terms that `run` had, in the order of their keys.
+    pub fn for_each_term(
         &self,
         run: &DictionaryPiece,
         mut visit: impl FnMut(Arrival, &str) -> Result<()>,
@@ -156,13 +152,20 @@ pub fn for_each_term_in(file: File, adopted_at: Commit, cache: &Cache, visit: Te
 }
 
 /// Whether `file` is of an ordering, and an entry that can be read there has all of `ids`. This blocks.
-pub fn has_entry_with(file: File, ids: &[Id], cache: &Cache) -> bool {
-    let Ok(Piece::Index(run)) = Piece::of_file(file, 0, 0, None, cache) else { return false };
-    run.table.readable_blocks().any(|(block, _)| {
+pub fn has_entry_with(file: File, ids: &[Id], cache: &Cache) -> Result<bool> {
+    let run = match Piece::of_file(file, 0, 0, None, cache) {
+        Ok(Piece::Index(run)) => run,
+        Err(error @ Error::Disk(_)) => return Err(error),
+        _ => return Ok(false),
+    };
+    for read in run.table.readable_blocks() {
         let mut entries = Vec::new();
-        block.read_all(Some(0), &mut Default::default(), &mut entries);
-        entries.iter().any(|entry| ids.iter().all(|id| entry.columns.contains(&id.0)))
-    })
+        read?.0.read_all(Some(0), &mut Default::default(), &mut entries);
+        if entries.iter().any(|entry| ids.iter().all(|id| entry.columns.contains(&id.0))) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Visits the terms of the pages that can be read, in the order of their keys.
@@ -171,7 +174,8 @@ pub(super) fn for_each_readable_term(
     mut visit: impl FnMut(Commit, Id, TermRef<'_>) -> Result<()>,
 ) -> Result<()> {
     let mut text = Text::default();
-    for (block, symbols) in run.terms.readable_blocks() {
+    for read in run.terms.readable_blocks() {
+        let (block, symbols) = read?;
         for index in 0..block.len() {
             text.clear();
             block.read(block.locate(index), &symbols, &mut text)?;
@@ -182,10 +186,10 @@ pub(super) fn for_each_readable_term(
     Ok(())
 }
 
-pub(super) fn readable_hashes(run: &DictionaryPiece) -> impl Iterator<Item = Key> {
-    run.hashes.readable_blocks().flat_map(|(block, _)| {
+fn for_each_readable_hash(run: &DictionaryPiece, mut visit: impl FnMut(Key) -> Result<()>) -> Result<()> {
+    run.hashes.readable_blocks().try_for_each(|read| {
         let mut entries = Vec::new();
-        block.read_all(Some(0), &mut Default::default(), &mut entries);
-        entries.into_iter().map(|entry| entry.key())
+        read?.0.read_all(Some(0), &mut Default::default(), &mut entries);
+        entries.into_iter().try_for_each(|entry| visit(entry.key()))
     })
 }

@@ -4,11 +4,12 @@
 //! from other replicas, however those have merged their runs, and from the commit log. The result is used only if it has the same
 //! inventory, whose digest shows that no term is missing or wrong. So no source has to be trusted.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::Peekable;
 use std::sync::Arc;
 
-use hexad_model::{Commit, Id, Result, ShardId, TermRef};
+use hexad_model::{Commit, Error, Id, Result, ShardId, TermRef};
 
 use super::TermVisitor;
 use crate::codec::Text;
@@ -92,7 +93,8 @@ impl Rebuild {
 
     /// Visits each wanted term that some source has, in the order of the keys.
     pub fn for_each_term(&self, mut visit: impl FnMut(Arrival, &str) -> Result<()>) -> Result<()> {
-        let mut sources = Vec::from_iter(self.runs.iter().map(|run| self.wanted_terms_of(run)));
+        let failure = Cell::new(None);
+        let mut sources = Vec::from_iter(self.runs.iter().map(|run| self.wanted_terms_of(run, &failure)));
         let mut next_window = Some(0);
         while let Some(first) = next_window {
             let (window, last) = self.window_from(first)?;
@@ -108,7 +110,7 @@ impl Rebuild {
             sources.pop();
             next_window = last.checked_add(1);
         }
-        Ok(())
+        failure.take().map_or(Ok(()), Err)
     }
 
     /// The wanted terms of the log from the key `first` on, as far as they fit in memory, and the last key that they cover.
@@ -133,9 +135,15 @@ impl Rebuild {
         Ok((window, last))
     }
 
-    /// What cannot be read is left out, which the digest shows.
-    fn wanted_terms_of<'a>(&'a self, run: &'a DictionaryPiece) -> Source<'a> {
-        source(run.terms.readable_blocks().flat_map(move |(block, symbols)| {
+    /// What is damaged is left out, which the digest shows. An I/O error ends them, and is put into `failure`.
+    fn wanted_terms_of<'a>(
+        &'a self,
+        run: &'a DictionaryPiece,
+        failure: &'a Cell<Option<Error>>,
+    ) -> Source<'a> {
+        let blocks =
+            run.terms.readable_blocks().map_while(|read| read.map_err(|it| failure.set(Some(it))).ok());
+        source(blocks.flat_map(move |(block, symbols)| {
             let mut text = Text::default();
             (0..block.len()).filter_map(move |index| {
                 let Arrival { commit, key } =

@@ -15,9 +15,11 @@ use crate::{Retained, ShardStore, Snapshot};
 
 impl DamagedStore {
     /// The side of which no ordering is sound, if that is all that stands in the way of a repair. This blocks.
-    pub fn lost_side(&self, donors: &[Self]) -> Option<Side> {
-        let side = Side::BOTH.into_iter().find(|&side| self.sound_order_of(side).is_none())?;
-        self.check_repairable_without(Some(side), donors).is_ok().then_some(side)
+    pub fn lost_side(&self, donors: &[Self]) -> Result<Option<Side>> {
+        match Side::BOTH.into_iter().find(|&side| self.sound_order_of(side).is_none()) {
+            Some(side) => Ok(self.lasting_damage(Some(side), donors)?.is_none().then_some(side)),
+            None => Ok(None),
+        }
     }
 
     /// The newest commit at which `donors`, which may be of any shards, hold all that this one has lost of `side`. `fit` gives the last commit, up to the one

@@ -109,7 +109,8 @@ impl StarFile {
 pub fn for_each_star_term_in(file: File, cache: &Cache, mut visit: impl FnMut(TermRef<'_>)) -> Result<()> {
     let Ok((StarFileRoot { blocks, .. }, _)) = unseal_as(&file) else { return Ok(()) };
     let mut text = Text::default();
-    for (block, symbols) in Table::<TermBlock>::new(Arc::new(file), blocks, cache).readable_blocks() {
+    for read in Table::<TermBlock>::new(Arc::new(file), blocks, cache).readable_blocks() {
+        let (block, symbols) = read?;
         for position in 0..block.len() {
             text.clear();
             block.read(block.locate(position), &symbols, &mut text)?;

@@ -45,7 +45,7 @@ impl Bootstrap {
 
     /// Returns once neither this node nor, if it votes, any member that answers has a reason to doubt the recovery.
     pub(in crate::membership) async fn wait_until_uncontested(&self) {
-        let Some(own) = self.standing().await else { return };
+        let Some(own) = self.standing(None).await else { return };
         let Some(recovery) = &own.recovery else { return };
         if own.last_commit().is_some_and(|last| last <= recovery.commit) {
             let ask = async |node| {
@@ -89,7 +89,7 @@ impl Bootstrap {
         let (mut answers, mut is_saved) = (BTreeMap::new(), false);
         loop {
             let reminder = self.0.reminder.borrow().clone();
-            let (Some(old), Some(own)) = (reminder, self.standing().await) else { return };
+            let (Some(old), Some(own)) = (reminder, self.standing(None).await) else { return };
             if !is_saved {
                 let old = old.clone();
                 is_saved = self.note(move |disk| disk.write_record(UNTOLD_FILE, &old)).await.is_ok();
