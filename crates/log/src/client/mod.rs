@@ -92,6 +92,8 @@ pub(crate) struct Shared {
     pub voter_failure: Mutex<Option<Error>>,
     /// Whether this node is about to stop, and so should not lead.
     pub is_resigning: AtomicBool,
+    /// See [`Log::stand_down`].
+    pub has_stood_down: AtomicBool,
     /// How late the timers of this node's voter have lately fired, on average.
     pub lateness: Mutex<Duration>,
     pub relays: Relays,
@@ -159,6 +161,7 @@ impl Log {
             voter: Mutex::default(),
             voter_failure: Mutex::default(),
             is_resigning: AtomicBool::new(false),
+            has_stood_down: AtomicBool::new(false),
             clear_room: Mutex::default(),
             read_delay: OnceLock::new(),
             lateness: Mutex::default(),
@@ -438,6 +441,11 @@ impl Log {
         self.0.voter.lock().as_ref()?.view.borrow().disk_problem.clone()
     }
 
+    /// From now on the log takes this node for stopped, although its process still has something to tell others.
+    pub fn stand_down(&self) {
+        self.0.has_stood_down.store(true, std::sync::atomic::Ordering::SeqCst);
+    }
+
     /// What this node's log says of writes. `None` unless it runs a voter.
     pub fn logged_writes(&self) -> Option<crate::LoggedWrites> {
         self.0.voter.lock().as_ref().map(crate::LoggedWrites::of_running)
@@ -467,7 +475,15 @@ impl Log {
 }
 
 impl Shared {
+    pub fn check_takes_part(&self) -> Result<()> {
+        match self.has_stood_down.load(std::sync::atomic::Ordering::SeqCst) {
+            true => Err(self.unreachable("it is stopping")),
+            false => Ok(()),
+        }
+    }
+
     pub fn voter(&self) -> Result<Handle> {
+        self.check_takes_part()?;
         self.voter.lock().clone().ok_or_else(|| self.unreachable("it runs no voter"))
     }
 

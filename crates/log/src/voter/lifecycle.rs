@@ -315,7 +315,8 @@ fn serve(shared: &Arc<Shared>) {
             (true, true) => Folder::Blank,
             (false, _) => Folder::Own,
         };
-        std::future::ready(Ok(Seen::from_folder(folder, commit, history, node.layouts.current().version)))
+        let seen = Seen::from_folder(folder, commit, history, node.layouts.current().version);
+        std::future::ready(node.check_takes_part().map(|()| seen))
     });
     let node = shared.clone();
     net.handle(move |from, probe: Probe| answer_probe(node.clone(), from, probe));

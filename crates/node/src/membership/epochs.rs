@@ -7,9 +7,11 @@
 //!
 //! Both sides put the same question to every node that they know, and so come to the same answer. Whoever stops leaves a note in its
 //! folder, which keeps it stopped while the other side is out of reach, and changes nothing else. `reminder` is for a
-//! recovered node that has heard of later writes, and cannot yet tell which side stops.
+//! recovered node that has heard of later writes, and cannot yet tell which side stops, and `telling` for an old
+//! node that has such writes, until the other side has noted that.
 
 mod reminder;
+mod telling;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -18,13 +20,13 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use hexad_log::{LastWrite, LoggedWrites};
+use hexad_log::{LastWrite, Log, LoggedWrites};
 use hexad_model::{Commit, Epoch, Error, Member, NodeId, Result};
 use hexad_runtime::{Disk, Message, TrafficClass};
 use hexad_stored::{Stored, Syntax};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 pub(super) use self::reminder::AskReminder;
 use super::{Bootstrap, Identity};
@@ -33,7 +35,8 @@ use super::{Bootstrap, Identity};
 pub(crate) const SUPERSEDED_FILE: &str = "superseded.json";
 /// In a folder of a recovered cluster, whose node has met later writes of the epoch before.
 pub(crate) const CONTESTED_FILE: &str = "contested.json";
-/// In a folder of a recovered cluster, whose node has heard of such writes, until it knows whether it must stop.
+/// In a folder of a recovered cluster, whose node has heard of such writes, until it knows whether it must stop. And in
+/// one from before the recovery, until a recovered node has noted them.
 pub(crate) const UNTOLD_FILE: &str = "untold.json";
 /// A node that is still starting has to read its whole log.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
@@ -170,10 +173,11 @@ impl Identity {
         Ok(disk.read_record::<Superseded>(SUPERSEDED_FILE)?.filter(|note| note.by.supersedes(self.epoch)))
     }
 
-    /// Fails if this folder's node has given way to another epoch.
+    /// Fails if this folder's node has given way to another epoch, unless it has yet to [tell](Bootstrap::go_on_telling) that one
+    /// of its writes.
     pub(super) fn check_may_start(&self, disk: &Disk) -> Result<()> {
         if let Some(note) = self.read_superseded(disk)? {
-            return Err(note.error(self.epoch));
+            return self.read_untold(disk)?.map(drop).ok_or_else(|| note.error(self.epoch));
         }
         disk.read_record(CONTESTED_FILE)?
             .map_or(Ok(()), |Contested { lacks }| Err(contested_error(self.epoch, lacks)))
@@ -252,10 +256,21 @@ impl Meeting {
         self.lacks().is_some() && !self.is_new_final()
     }
 
-    /// The old node that has come furthest, if the new epoch [is contested](Self::is_contested).
+    /// Whether the recovery has left behind a write of this `old` node.
+    fn is_lacking(&self, old: &Standing) -> bool {
+        let kept = self.recovery().and_then(|it| it.last_kept_of(self.old));
+        kept.zip(old.last_write).is_some_and(|((term, commit), write)| write.is_after(term, commit))
+    }
+
+    /// The old node that has come furthest, if any has a write.
+    fn furthest_old(&self) -> Option<&Standing> {
+        let old = self.standings.iter().filter(|it| it.epoch == self.old && it.last_commit() > Some(0));
+        old.max_by_key(|it| it.last_commit())
+    }
+
+    /// The same, if the new epoch [is contested](Self::is_contested).
     fn contesting(&self) -> Option<&Standing> {
-        let old = self.standings.iter().filter(|it| it.epoch == self.old);
-        old.max_by_key(|it| it.last_commit()).filter(|_| self.is_contested())
+        self.furthest_old().filter(|_| self.is_contested())
     }
 
     /// As [`Meeting::lacks`], if the new epoch is the one that stops. It takes a majority of its voters to show that it
@@ -319,7 +334,7 @@ impl Bootstrap {
         });
     }
 
-    /// The caller may stop on a recovered node's answer. So if `old` is a reason to stop, that is noted first.
+    /// The caller may stop on a recovered node's answer. So if `old` is a reason to stop, or may be one, that is noted first.
     async fn stop_if_contested(&self, own: &Standing, old: &Standing) -> Result<()> {
         let mut meeting = Meeting::of(own, old, []);
         let ask = |voter| timeout(TELL_TIMEOUT / 2, self.env().net.call(voter, own.clone()));
@@ -329,7 +344,7 @@ impl Bootstrap {
             if let Some(contest) = meeting.reason_to_go_back() {
                 return self.stop_as_contested(contest).await;
             }
-            let Some(answer) = calls.next().await else { break };
+            let Some(answer) = calls.next().await else { return self.remember_durably(old).await };
             meeting.standings.extend(answer.ok().and_then(Result::ok).flatten());
         }
         Ok(())
@@ -339,7 +354,9 @@ impl Bootstrap {
     /// [`CONTESTED_FILE`].
     async fn stop_as_contested(&self, (lacks, old): Contest) -> Result<()> {
         let _ = self.0.contest.set((lacks, old));
-        self.note(move |disk| note_contested(disk, lacks)).await
+        self.0.log.get().into_iter().for_each(Log::stand_down);
+        let note = || self.note(move |disk| note_contested(disk, lacks));
+        self.0.contest_noted.get_or_try_init(note).await.copied()
     }
 
     /// The last steps of a node that [stops](Self::stop_as_contested) so, and its reason.
@@ -349,6 +366,8 @@ impl Bootstrap {
         if let (Err(error), _) = tokio::join!(biased; self.stop_as_contested(contest.clone()), tell) {
             tracing::warn!(%error, "cannot note why this node stops");
         }
+        // The old nodes keep calling until they have an answer.
+        sleep(self.discovery_pause() * 2 + TELL_TIMEOUT).await;
         contested_error(self.0.identity.wait().await.epoch, contest.0)
     }
 
@@ -366,16 +385,16 @@ impl Bootstrap {
         let caller = self.0.caller.borrow().clone();
         let mut meeting = Meeting { old, new, standings: caller.into_iter().chain([own.clone()]).collect() };
         let ask = |seed| timeout(ANSWER_TIMEOUT, self.env().net.call(seed, own.clone()));
-        let mut peers = BTreeSet::from_iter(self.other_seeds());
-        peers.extend(self.members(|_| true));
-        peers.remove(&self.env().node);
-        let mut calls: FuturesUnordered<_> = peers.into_iter().map(ask).collect();
+        let mut calls: FuturesUnordered<_> = self.known_peers().into_iter().map(ask).collect();
+        let mut is_answered = false;
         while !meeting.is_new_final() && meeting.reason_to_go_back().is_none() {
             if !is_old {
                 self.remember(meeting.contesting().cloned());
             }
             let Some(answer) = calls.next().await else { break };
-            meeting.standings.extend(answer.ok().and_then(Result::ok).flatten());
+            let answer = answer.ok().and_then(Result::ok).flatten();
+            is_answered |= answer.as_ref().is_some_and(|it| it.epoch == new);
+            meeting.standings.extend(answer);
         }
         drop(calls);
         // An old node may have called meanwhile, and stopped before its answer was sent.
@@ -387,9 +406,10 @@ impl Bootstrap {
         let may_be_contested = is_silent || meeting.is_contested();
         match (is_old, meeting.reason_to_go_back(), meeting.lacks()) {
             (true, _, lacks) if !(may_be_contested && self.is_serving()) => {
-                let note = Superseded { by: new, lacks };
-                let give_way = self.give_way(note.error(old), move |disk| note.write(disk));
-                // An answer that is on its way is lost when this node stops. The recovered ones might then never hear.
+                // An answer shows only that what this node has itself is noted.
+                let is_told = is_answered && meeting.is_lacking(&own);
+                let untold = meeting.furthest_old().filter(|_| may_be_contested && !is_told);
+                let give_way = self.give_way(old, Superseded { by: new, lacks }, untold.cloned());
                 let survivors = meeting.recovery().map(|it| it.survivors.clone()).unwrap_or_default();
                 Err(tokio::join!(biased; give_way, self.tell_of_later_writes(meeting.contesting(), survivors)).0)
             }
@@ -427,15 +447,10 @@ impl Bootstrap {
         members.filter(|member| is_wanted(member)).map(|member| member.id).collect()
     }
 
-    async fn give_way(
-        &self,
-        reason: Error,
-        note: impl FnOnce(&Disk) -> Result<()> + Send + 'static,
-    ) -> Error {
-        if let Err(error) = self.note(note).await {
-            tracing::warn!(%error, "cannot note why this node stops");
-        }
-        reason
+    /// Those of the cluster's file, and those of the layout.
+    fn known_peers(&self) -> BTreeSet<NodeId> {
+        let known = self.other_seeds().into_iter().chain(self.members(|_| true));
+        known.filter(|&node| node != self.env().node).collect()
     }
 
     async fn note(&self, write: impl FnOnce(&Disk) -> Result<()> + Send + 'static) -> Result<()> {
@@ -468,7 +483,7 @@ impl Bootstrap {
             };
             if let Some(other) = other {
                 self.meet(other).await?;
-                tokio::time::sleep(self.discovery_pause()).await;
+                sleep(self.discovery_pause()).await;
             }
         }
     }

@@ -82,6 +82,8 @@ struct Shared {
     reminder: watch::Sender<Option<Standing>>,
     /// Set if it is this side.
     contest: SetOnce<Contest>,
+    /// Set once that is on the disk.
+    contest_noted: OnceCell<()>,
     /// Held while the reason to stop is written, which several callers may bring at once.
     noting: Arc<tokio::sync::Mutex<()>>,
     /// Why the node cannot start yet.
@@ -113,6 +115,7 @@ impl Bootstrap {
             caller: watch::Sender::default(),
             reminder: watch::Sender::default(),
             contest: SetOnce::new(),
+            contest_noted: OnceCell::new(),
             noting: Arc::default(),
             obstacle: watch::Sender::default(),
             expulsion: SetOnce::new(),
@@ -177,6 +180,7 @@ impl Bootstrap {
         self.answer_peers();
         epoch.into_iter().for_each(|epoch| env.net.set_epoch(epoch));
         let mut identity = self.join().await.clone();
+        self.go_on_telling(&identity).await?;
         if identity.epoch.is_recovered() && !identity.has_joined {
             identity.given_up = self.other_seeds();
         }

@@ -580,6 +580,46 @@ fn a_recovered_voter_that_dies_before_it_has_noted_later_writes_is_told_again() 
     });
 }
 
+/// The voter's disk takes no note, and it is killed. The old nodes may have been killed meanwhile too.
+#[test]
+fn old_nodes_keep_telling_until_the_recovered_voter_has_noted_their_writes() {
+    for (is_restarted, was_running) in [(false, false), (true, false), (false, true), (true, true)] {
+        for_each_seed(async |world| {
+            let cluster = recovered_behind_a_cut(world, false).await;
+            [2, 3].into_iter().for_each(|id| world.crash(id));
+            world.disk(1).stall(true);
+            let start = |id| {
+                let (cluster, process) = (cluster.clone(), cluster.boot(id));
+                let tasks = process.env().tasks.clone();
+                tasks.spawn(async move { drop(cluster.start_node(&process).await) }).detach();
+            };
+            if was_running {
+                start(2);
+                sleep(LONG).await;
+                world.heal();
+            } else {
+                world.heal();
+                start(2);
+            }
+            sleep(3 * LONG).await;
+            let rows = try_count_rows(&cluster.node(1), "?s <p> ?o").await;
+            assert!(rows.is_err(), "it has been told, and answers while it waits for its disk");
+            world.crash(1);
+            world.disk(1).stall(false);
+            sleep(LONG).await;
+            if is_restarted {
+                world.crash(2);
+                start(2);
+            }
+            start(1);
+            sleep(LONG).await;
+            assert!(!world.is_running(1), "it answers without the later write");
+            assert!(!world.is_running(2), "the old node stays although it has been heard");
+            assert!(cluster.restart(2).await.is_err());
+        });
+    }
+}
+
 /// A known issue. All that the voter can read or hear is what it would be had the other zones been destroyed.
 #[test]
 #[should_panic(expected = "it answers without the later write")]

@@ -12,11 +12,11 @@ use std::future::pending;
 
 use futures::future::join_all;
 use hexad_model::{NodeId, Result};
-use hexad_runtime::{Message, TrafficClass};
+use hexad_runtime::{Disk, Message, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::{Meeting, Standing, UNTOLD_FILE, remove_untold};
+use super::{CONTESTED_FILE, Meeting, Standing, UNTOLD_FILE, remove_untold};
 use crate::membership::Bootstrap;
 use crate::membership::discovery::FULL_TIMEOUT;
 
@@ -41,6 +41,17 @@ impl Bootstrap {
         if old.is_some() {
             self.0.reminder.send_replace(old);
         }
+    }
+
+    /// As [`Self::remember`], and returns once the folder has that or an earlier reason to doubt the recovery.
+    pub(super) async fn remember_durably(&self, old: &Standing) -> Result<()> {
+        self.remember(Some(old.clone()));
+        let old = old.clone();
+        let write = move |disk: &Disk| match disk.exists(CONTESTED_FILE)? || disk.exists(UNTOLD_FILE)? {
+            true => disk.sync_dir(""),
+            false => disk.write_record(UNTOLD_FILE, &old),
+        };
+        self.note(write).await
     }
 
     /// Returns once neither this node nor, if it votes, any member that answers has a reason to doubt the recovery.
