@@ -129,10 +129,11 @@ impl LayoutFile {
         SavedLayout { layout, history }.write(&self.env.disk)
     }
 
-    /// Writes the file again if it is damaged. This blocks.
+    /// Writes the file again if it is damaged or unreadable. This blocks.
     fn scrub(&self) {
         let _writing = self.writing.lock();
-        if let Err(error @ Error::Corrupt(_)) = SavedLayout::read(&self.env.disk) {
+        if let Err(error @ Error::Corrupt(_)) = SavedLayout::read(&self.env.disk.with_unreadable_as_damage())
+        {
             tracing::error!("{error}; writing it again");
             let _ = self.write(self.saved());
         }
@@ -164,9 +165,8 @@ fn enter_format(env: &Env, layout: &Layout) -> Result<()> {
 
 impl Layouts {
     pub async fn open(env: &Env, founding: Arc<Layout>) -> Result<Self> {
-        let saved = env
-            .retry_io(|disk| disk.create_dir("log").and_then(|()| SavedLayout::read_if_intact(disk)))
-            .await?;
+        env.retry_io(|disk| disk.create_dir("log")).await?;
+        let saved = env.read_repairable(SavedLayout::read_if_intact).await?;
         saved.iter().try_for_each(|saved| env.net.forks().learn_from_folder(&saved.history))?;
         let layout = saved.map_or_else(|| founding.clone(), |saved| saved.layout);
         enter_format(env, &layout)?;

@@ -90,6 +90,8 @@ pub(crate) struct Shared {
     pub voter: Mutex<Option<Handle>>,
     /// Why the voter could not open its log when it last tried.
     pub voter_failure: Mutex<Option<Error>>,
+    /// What its files show, once that has lasted.
+    pub unopened: Mutex<Option<voter::unopened::Unopened>>,
     /// Whether this node is about to stop, and so should not lead.
     pub is_resigning: AtomicBool,
     /// See [`Log::stand_down`].
@@ -160,6 +162,7 @@ impl Log {
             config,
             voter: Mutex::default(),
             voter_failure: Mutex::default(),
+            unopened: Mutex::default(),
             is_resigning: AtomicBool::new(false),
             has_stood_down: AtomicBool::new(false),
             clear_room: Mutex::default(),

@@ -66,7 +66,7 @@ struct Known {
 impl Incarnations {
     /// Begins this process's incarnation.
     pub async fn open(env: &Env) -> Result<Self> {
-        let voters = env.retry_io(read).await?;
+        let voters = env.read_repairable(read).await?;
         let after_saved = voters.get(&env.node).map_or(0, |saved| saved.number + 1);
         let own = Incarnation {
             number: env.started_at.max(after_saved),

@@ -297,9 +297,14 @@ impl Scan {
         Ok(set_aside.stretches.iter().map(|it| it.end().index).fold(in_log.max(noted), Commit::max))
     }
 
+    /// The log's last entry.
+    pub fn end(&self) -> Position {
+        Position { term: self.tail.term(self.tail.last), index: self.tail.last }
+    }
+
     /// Whether the log ends before an entry that was synced, and so may have been acknowledged.
     pub fn has_lost_synced_entries(&self) -> bool {
-        self.synced > Position { term: self.tail.term(self.tail.last), index: self.tail.last }
+        self.synced > self.end()
     }
 
     /// Whether any number of entries may have followed the log's last. That lasts until the voter has caught up.

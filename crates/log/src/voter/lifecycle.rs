@@ -1,7 +1,7 @@
 //! Running a voter for as long as the layout gives this node a vote, and passing it its messages.
 //!
 //! A voter that meets damage is not mended in place. It stops and starts again, which sets the damaged files
-//! aside; it then catches up as from any old disk. After an I/O error it tries again, and bytes of an unknown format
+//! aside; it then catches up as from any old disk. After an I/O error it [tries again](super::unopened), and bytes of an unknown format
 //! stop the node. If its whole log has gone, it starts again as a stand-in, as it would in a new process.
 
 use std::sync::Arc;
@@ -24,6 +24,7 @@ use super::messages::{
     RaftData, RaftSignal, ReportDurable, RoomHeld, Seen, Survey, SurveyReply, Surveying, TimePassed,
     Unchanged,
 };
+use super::unopened::Unopened;
 use super::{
     Handle, INPUTS_MAX, Input, Sender, Stop, View, Voter, lateness, lost_members, mending, scrub, survey,
 };
@@ -39,8 +40,10 @@ const PROBE_HOLD: Duration = Duration::from_secs(1);
 const APPEND_HOLD: Duration = Duration::from_millis(400);
 const ROOM_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// After this many starts in a row have failed with an I/O error, which takes half a minute, the voter is rebuilt
-/// from the others if they have a leader.
+/// from the others if they can do that.
 const FAILED_STARTS_MAX: usize = 60;
+/// After this many, it lets the others start without it.
+const FAILED_STARTS_AWAITED: usize = 4;
 
 /// Fails if this node is the only voter, and its log cannot be read.
 pub(crate) async fn start(shared: &Arc<Shared>) -> Result<()> {
@@ -85,8 +88,7 @@ async fn note_if_log_is_gone(shared: &Shared) -> Result<()> {
 async fn open(shared: &Shared, failed_starts: &mut usize, is_restart: &mut bool) -> Result<Opened> {
     let on_damage = if shared.layouts.voters().len() == 1 {
         OnDamage::Refuse
-    } else if *failed_starts >= FAILED_STARTS_MAX && shared.read_commit().await.is_ok() {
-        // The other voters have a leader without this one, so every committed entry is safe with them.
+    } else if *failed_starts >= FAILED_STARTS_MAX && is_safe_with_others(shared).await {
         OnDamage::SetAsideUnreadable
     } else {
         OnDamage::SetAside
@@ -106,7 +108,24 @@ async fn open(shared: &Shared, failed_starts: &mut usize, is_restart: &mut bool)
     };
     *failed_starts = if matches!(opened, Err(Error::Disk(_))) { *failed_starts + 1 } else { 0 };
     *shared.voter_failure.lock() = opened.as_ref().err().cloned();
+    let mut unopened = None;
+    if *failed_starts >= FAILED_STARTS_AWAITED && !shared.is_folder_new.load(Ordering::Relaxed) {
+        let disk = shared.env.disk.clone();
+        unopened = shared.env.tasks.blocking(move || Unopened::read(&disk)).await;
+    }
+    if std::mem::replace(&mut *shared.unopened.lock(), unopened).is_none() && unopened.is_some() {
+        shared.incarnations.renew();
+    }
     opened
+}
+
+/// Whether the other voters have every entry that this one has helped to commit. They do if they have a leader without it.
+async fn is_safe_with_others(shared: &Shared) -> bool {
+    let unopened = *shared.unopened.lock();
+    match unopened {
+        Some(unopened) if unopened.is_replaceable(shared).await => true,
+        _ => shared.read_commit().await.is_ok(),
+    }
 }
 
 async fn supervise(shared: Arc<Shared>, mut opened: Option<Opened>) {
@@ -114,6 +133,7 @@ async fn supervise(shared: Arc<Shared>, mut opened: Option<Opened>) {
     loop {
         let has_vote = |layout: &Arc<Layout>| voters(layout).contains(&shared.env.node);
         if !has_vote(&shared.layouts.current()) {
+            *shared.unopened.lock() = None;
             let (mut layouts, cleaner) = (shared.layouts.watch(), shared.clone());
             let discarded = shared.env.tasks.spawn(async move { discard_log(&cleaner).await });
             let _ = layouts.wait_for(has_vote).await.map(drop);
@@ -379,6 +399,10 @@ fn take_signal(shared: &Shared, from: NodeId, signal: RaftSignal) -> Result<()> 
 async fn answer_survey(shared: Arc<Shared>, from: NodeId, survey: Survey) -> Result<SurveyReply> {
     shared.layouts.hear_of(survey.layout_version, from);
     shared.incarnations.merge(&survey.incarnations)?;
+    shared.check_takes_part()?;
+    if let Some(unopened) = *shared.unopened.lock() {
+        return Ok(unopened.answer_survey(&shared));
+    }
     // A recovery takes the file of incarnations for a sign that this node has had a log, so that must come first.
     shared.voter()?;
     // Its own is saved once its survey is conclusive, so that a folder of another history stays as it is.

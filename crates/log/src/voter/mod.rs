@@ -42,6 +42,7 @@ mod room;
 mod scrub;
 mod survey;
 mod trimming;
+pub(crate) mod unopened;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -269,7 +269,7 @@ async fn pass(shared: &Shared, voters: &[NodeId]) -> Option<(Basis, Replies)> {
 }
 
 /// The answers of those of `voters` that give one promptly, and that no answer shows to have restarted since.
-async fn ask_voters(shared: &Shared, voters: &[NodeId]) -> Replies {
+pub(super) async fn ask_voters(shared: &Shared, voters: &[NodeId]) -> Replies {
     let incarnations = &shared.incarnations;
     let question =
         Survey { incarnations: incarnations.vector(), layout_version: shared.layouts.current().version };

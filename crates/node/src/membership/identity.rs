@@ -121,8 +121,8 @@ impl Identity {
 
     /// As [`Identity::read`], and also says whether the file is damaged, so that its copy was read.
     pub(crate) fn read_or_copy(disk: &Disk) -> Result<Option<(Self, bool)>> {
-        let Some(bytes) = disk.read(FILE)? else { return Ok(None) };
-        let (read, copied) = (Self::parse(&bytes), disk.read(COPY_FILE)?.unwrap_or_default());
+        let Some(bytes) = read_bytes(disk, FILE)? else { return Ok(None) };
+        let (read, copied) = (Self::parse(&bytes), read_bytes(disk, COPY_FILE)?.unwrap_or_default());
         if copied != bytes
             && let Ok(copy) = Self::parse(&copied)
         {
@@ -175,7 +175,7 @@ impl Identity {
     /// for damage. This blocks.
     pub(super) fn admits_format_12(disk: &Disk) -> Result<bool> {
         for name in [FILE, COPY_FILE] {
-            if disk.read(name)?.is_some_and(|bytes| format_12::is_identity(&bytes)) {
+            if read_bytes(disk, name)?.is_some_and(|bytes| format_12::is_identity(&bytes)) {
                 return Ok(true);
             }
         }
@@ -189,11 +189,12 @@ impl Identity {
         self.write(disk)
     }
 
-    /// Writes this identity again if the file or its copy is damaged. A folder that has lost the file is left alone,
-    /// since it may have lost everything else too. This blocks.
+    /// Writes this identity again if the file or its copy is damaged or unreadable. A folder that has lost the file is
+    /// left alone, since it may have lost everything else too. This blocks.
     pub(super) fn repair(&self, disk: &Disk) -> Result<()> {
-        let Some(bytes) = disk.read(FILE)? else { return Ok(()) };
-        if disk.read(COPY_FILE)?.is_some_and(|copy| copy == bytes) && Self::parse(&bytes).is_ok() {
+        let disk = &disk.with_unreadable_as_damage();
+        let Some(bytes) = read_bytes(disk, FILE)? else { return Ok(()) };
+        if read_bytes(disk, COPY_FILE)?.is_some_and(|copy| copy == bytes) && Self::parse(&bytes).is_ok() {
             return Ok(());
         }
         tracing::warn!("{FILE} or its copy is damaged, and is written again");
@@ -287,6 +288,14 @@ impl Identity {
             has_lost_log: false,
             ..self
         }
+    }
+}
+
+/// Empty if the file is there, but its bytes are lost.
+fn read_bytes(disk: &Disk, name: &str) -> Result<Option<Vec<u8>>> {
+    match disk.read(name) {
+        Err(Error::Corrupt(_)) => Ok(Some(Vec::new())),
+        read => read,
     }
 }
 

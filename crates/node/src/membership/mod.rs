@@ -148,9 +148,9 @@ impl Bootstrap {
         let survivors = env.retry_io(crate::recovery::check_finished).await?;
         hexad_log::refuse_oversized_entries(env).await?;
         let own = config.clone();
-        let found = env.retry_io(move |disk| Identity::read_own(disk, &own)).await?;
+        let found = env.read_repairable(move |disk| Identity::read_own(disk, &own)).await?;
         self.answer_survivors(found.as_ref().map(|identity| identity.epoch));
-        let is_of_format_12 = found.is_some() && env.retry_io(Identity::admits_format_12).await?;
+        let is_of_format_12 = found.is_some() && env.read_repairable(Identity::admits_format_12).await?;
         if let Some(identity) = &found {
             self.enter_format(identity.format);
             // A recovery keeps the cluster's format.
@@ -163,7 +163,7 @@ impl Bootstrap {
             self.wait_for_survivors(identity.epoch, &survivors).await;
             // Before any peer is told of the epoch, since that is when they compare histories.
             let mut histories = crate::replicas::folders::histories(env).await?;
-            histories.extend(env.retry_io(hexad_log::saved_history).await?);
+            histories.extend(env.read_repairable(hexad_log::saved_history).await?);
             histories.iter().try_for_each(|history| env.net.forks().learn_from_folder(history))?;
             hexad_log::learn_from_entries(env).await?;
             last_commit::learn(env, identity.epoch).await?;
@@ -171,7 +171,7 @@ impl Bootstrap {
                 self.read_reminder().await?;
             }
         }
-        let saved = env.retry_io(hexad_log::saved_layout).await?;
+        let saved = env.read_repairable(hexad_log::saved_layout).await?;
         self.0.saved_layout.get_or_init(|| saved.clone());
         // In this order. A node must never say that it is empty when it is not. And a peer that sees a later epoch asks
         // about it at once, and may stop for good if it gets no answer.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use hexad_model::{Error, NodeId};
 use hexad_node::testing::{TestCluster, count_rows, try_count_rows};
-use hexad_runtime::sim::{ReadFaults, World};
+use hexad_runtime::sim::{DiskImage, ReadFaults, World};
 use tokio::time::sleep;
 
 use xxhash_rust::xxh3::xxh3_64;
@@ -140,5 +140,72 @@ fn a_manifest_of_an_unknown_format_stops_the_node_and_is_not_replaced() {
         assert!(matches!(node.env().halted().await, Error::UnknownFormat(_)));
         assert!(!world.is_running(1));
         assert_eq!(world.disk(1).contents()[&manifest], before);
+    });
+}
+
+/// A stopped cluster with every kind of file, and the images of its disks.
+async fn stopped_cluster(world: &World, nodes: u32) -> (TestCluster, Vec<DiskImage>) {
+    let cluster = TestCluster::start(world, nodes).await;
+    for round in 0..2 {
+        write(&cluster, 2 * round..2 * round + 2).await;
+        (1..=nodes).for_each(|node| world.crash(node));
+        join_all((1..=nodes).map(|node| cluster.launch(node))).await;
+        cluster.wait_ready().await;
+    }
+    write(&cluster, 4..5).await;
+    (1..=nodes).for_each(|node| world.crash(node));
+    (cluster, (1..=nodes).map(|node| world.disk(node).image()).collect())
+}
+
+#[test]
+fn a_restarted_cluster_serves_and_heals_whichever_file_of_one_node_cannot_be_read() {
+    for nodes in [2, 3] {
+        for_each_seed(async |world| {
+            let (cluster, images) = stopped_cluster(world, nodes).await;
+            let mut files = world.disk(nodes).files();
+            // One of each kind.
+            files.dedup_by_key(|file| file.replace(char::is_numeric, ""));
+            assert!(files.iter().any(|file| file == "log/layout"), "{files:?}");
+            for file in files {
+                println!("{file}");
+                (1..=nodes).for_each(|node| world.crash(node));
+                (1..).zip(&images).for_each(|(node, image)| world.disk(node).restore(image));
+                world.disk(nodes).fail_reads(ReadFaults::File(file));
+                let starts = join_all((1..=nodes).map(|node| cluster.restart(node))).await;
+                let started = Vec::from_iter(starts.into_iter().map(Result::unwrap));
+                sleep(Duration::from_secs(if nodes == 3 { 15 } else { 60 })).await;
+                assert_eq!(count_rows(&started[0], "?s ?p ?o").await, written(0..5).len());
+
+                // It has caught up, and counts for a write again.
+                cluster.wait_ready().await;
+                if nodes == 3 {
+                    world.crash(1);
+                }
+                write(&cluster, 5..6).await;
+                assert_eq!(count_rows(&cluster.node(nodes), "?s ?p ?o").await, written(0..6).len());
+            }
+        });
+    }
+}
+
+/// The others have come back on old disks, so the log that cannot be read is the only one with the last write.
+#[test]
+fn the_log_does_not_go_on_without_entries_that_only_an_unreadable_file_has() {
+    for_each_seed(async |world| {
+        let (cluster, images) = stopped_cluster(world, 3).await;
+        join_all([1, 2, 3].map(|node| cluster.launch(node))).await;
+        cluster.wait_ready().await;
+        write(&cluster, 5..6).await;
+        (1..=3).for_each(|node| world.crash(node));
+        [1, 2].into_iter().for_each(|node| world.disk(node).restore(&images[node as usize - 1]));
+        let segment = world.disk(3).files().into_iter().rfind(|file| file.ends_with(".segment"));
+        world.disk(3).fail_reads(ReadFaults::File(segment.unwrap()));
+        join_all([1, 2, 3].map(|node| cluster.launch(node))).await;
+        sleep(Duration::from_secs(90)).await;
+        assert!(try_count_rows(&cluster.node(1), "?s ?p ?o").await.is_err(), "it went on without the write");
+
+        world.disk(3).fail_reads(ReadFaults::None);
+        cluster.wait_ready().await;
+        assert_eq!(count_rows(&cluster.node(1), "?s ?p ?o").await, written(0..6).len());
     });
 }
