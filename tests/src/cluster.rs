@@ -346,6 +346,14 @@ impl Cluster {
         self.peak_mib(id) - self.status_mib(id, "RssFile:")
     }
 
+    /// What the node's process has used since it started.
+    pub fn cpu_time(&self, id: NodeId) -> std::time::Duration {
+        const TICK: std::time::Duration = std::time::Duration::from_millis(10);
+        let stat = std::fs::read_to_string(format!("/proc/{}/stat", self.pid(id).unwrap())).unwrap();
+        let fields = stat.rsplit_once(')').unwrap().1.split_whitespace();
+        TICK * fields.skip(11).take(2).map(|ticks| ticks.parse::<u32>().unwrap()).sum::<u32>()
+    }
+
     fn status_mib(&self, id: NodeId, field: &str) -> u64 {
         let status = std::fs::read_to_string(format!("/proc/{}/status", self.pid(id).unwrap())).unwrap();
         let kib = status.lines().find_map(|line| line.strip_prefix(field)?.trim().strip_suffix(" kB"));

@@ -173,3 +173,37 @@ fn a_small_node_cuts_a_schema_with_very_many_links_and_says_so() {
         .ok();
     assert!(void(&cluster, "").ok().header("hexad-warning").unwrap().contains("cut"));
 }
+
+#[test]
+fn no_stored_predicate_keeps_a_large_store_from_being_sampled() {
+    let cluster = Cluster::builder().nodes(1).memory("1GiB").start();
+    let numbers = Vec::from_iter((0..1000).map(|n| n.to_string())).join(",");
+    let mut data = String::from_iter((0..1001).map(|n| format!("<urn:s{n}> <urn:p> {numbers} .\n")));
+    let predicates = ["<http://jena.apache.org/text#query>", "<http://jena.apache.org/ARQ/list#member>"];
+    data.extend(predicates.map(|predicate| format!("<urn:a> a {predicate}; {predicate} <urn:a> .\n")));
+    let file = cluster.dir().join("data.ttl");
+    std::fs::write(&file, data).unwrap();
+    assert!(cluster.hexad(&["load", file.to_str().unwrap()]).status.success());
+    let schema = answer(&cluster, "schema", json!({}));
+    assert!(schema["remarks"].to_string().contains("sample"), "{schema}");
+    for predicate in predicates {
+        assert_eq!(
+            schema["classes"][0]["properties"][predicate].as_array().map(Vec::len),
+            Some(2),
+            "{schema}"
+        );
+    }
+}
+
+#[test]
+fn no_version_is_agreed_on_that_has_batches() {
+    let cluster = Cluster::start(1);
+    for (asked, agreed) in [("2025-03-26", "2024-11-05"), ("2025-06-18", "2025-06-18")] {
+        let client = json!({ "protocolVersion": asked, "capabilities": {}, "clientInfo": { "name": "test", "version": "1" } });
+        let message = json!({ "jsonrpc": "2.0", "id": 1, "method": "initialize", "params": client });
+        let request =
+            cluster.request(1, "POST", "/mcp").header("Accept", "application/json, text/event-stream");
+        let reply = request.body("application/json", message.to_string()).send().ok();
+        assert_eq!(reply.json()["result"]["protocolVersion"], agreed);
+    }
+}

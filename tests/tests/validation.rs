@@ -82,6 +82,41 @@ fn a_shape_that_cannot_be_checked_is_an_error() {
         let reply = validate(&cluster, "default", &format!(":S sh:targetClass :Sample; {shapes} ."));
         assert!(reply.status == 400 && reply.text().contains(words), "{shapes}: {}", reply.text());
     }
+    for (shapes, words) in [
+        (":T sh:TargetClass :Sample; sh:class :C", "sh:TargetClass is no property"),
+        (
+            ":Sample a sh:Nodeshape, <http://www.w3.org/2000/01/rdf-schema#Class>; sh:class :C",
+            "sh:Nodeshape is no class",
+        ),
+        (":T a sh:nodeKind", "sh:nodeKind is no class"),
+        (":T sh:NodeShape :Sample", "sh:NodeShape is no property"),
+        (":S sh:severity sh:Eror", "sh:Eror is no term"),
+        (":T <https://www.w3.org/ns/shacl#targetClass> :Sample", "not in SHACL's namespace"),
+        (":S sh:node :Elsewhere", "has no shape <urn:Elsewhere>"),
+        (":S sh:and (:Elsewhere) . :Elsewhere :label 'x'", "has no shape <urn:Elsewhere>"),
+        (
+            ":S sh:property [ sh:path :p; sh:qualifiedValueShape :Elsewhere; sh:qualifiedMinCount 1 ]",
+            "has no shape",
+        ),
+        (":S sh:closed 'True'^^xsd:boolean", "true or false"),
+        (":T sh:targetClass <Sample>; sh:class :C", "<Sample> is a relative IRI"),
+        (":S sh:property [ sh:path <#p>; sh:maxCount 0 ]", "<#p> is a relative IRI"),
+    ] {
+        let reply = validate(
+            &cluster,
+            "default",
+            &format!(":S sh:targetClass :Sample; sh:nodeKind sh:IRI . {shapes} ."),
+        );
+        assert!(reply.status == 400 && reply.text().contains(words), "{shapes}: {}", reply.text());
+    }
+    let lacks_a_key = r#"{ "@context": { "sh": "http://www.w3.org/ns/shacl#" }, "sh:targetClass": { "@id": "urn:Sample" },
+                           "sh:property": { "sh:path": { "@id": "urn:q" }, "sh:maxCount": 1, "minCount": 1 } }"#;
+    let reply = cluster.request(1, "POST", "/shacl?default").body("application/ld+json", lacks_a_key).send();
+    assert!(reply.status == 400 && reply.text().contains("minCount"), "{}", reply.text());
+    let importing = "<#S> sh:targetClass :Sample; sh:nodeKind sh:IRI; <http://www.w3.org/2002/07/owl#imports> sh:, :more .";
+    assert!(
+        validate(&cluster, "default", importing).ok().header("hexad-warning").unwrap().contains("<urn:more>")
+    );
     let huge = validate(
         &cluster,
         "default",
@@ -101,8 +136,114 @@ fn a_shape_that_cannot_be_checked_is_an_error() {
         )),
         0
     );
-    let idle = validate(&cluster, "default", ":S sh:targetClass :Smaple; sh:nodeKind sh:Literal .");
-    assert!(idle.header("hexad-warning").unwrap().contains("nothing was checked"));
+    update(&cluster, "INSERT DATA { :Plasma <http://www.w3.org/2000/01/rdf-schema#subClassOf> :Unused }");
+    for target in ["targetClass :Smaple", "targetClass :Unused", "targetSubjectsOf :q", "targetObjectsOf :q"]
+    {
+        let idle = validate(&cluster, "default", &format!(":S sh:{target}; sh:nodeKind sh:Literal ."));
+        assert!(
+            idle.header("hexad-warning").is_some_and(|it| it.contains("nothing was checked")),
+            "{target}"
+        );
+    }
+}
+
+#[test]
+fn the_manuals_recipe_publishes_no_release_that_is_wrong_unchecked_or_shrunk() {
+    let cluster = Cluster::start(1);
+    let manual = include_str!("../../docs/using/validation.md");
+    let recipe = manual.rsplit("```sh").next().unwrap().split("```").next().unwrap();
+    let script = format!("hexad() {{ {:?} \"$@\"; }}; {recipe}", hexad_tests::binary());
+    std::fs::write(cluster.dir().join("shapes.ttl"), format!("{PREFIXES} {CONSENT}")).unwrap();
+    let dated = ":consent '2020-02-29'^^xsd:date";
+    for (count, statements, published) in [
+        (100, format!("a :Sample; {dated}"), "200"),
+        (110, "a :Sample; :consent 'no'".into(), "200"),
+        (110, "a :Smaple; :consent 'no'".into(), "200"),
+        (5, format!("a :Sample; {dated}"), "200"),
+        (95, format!("a :Sample; {dated}"), "190"),
+    ] {
+        let release = String::from_iter((0..count).map(|n| format!(":s{n} {statements} .\n")));
+        std::fs::write(cluster.dir().join("release.ttl"), format!("{PREFIXES} {release}")).unwrap();
+        let mut shell = std::process::Command::new("sh");
+        let output = shell
+            .args(["-c", &script])
+            .current_dir(cluster.dir())
+            .env("HEXAD_ENDPOINT", cluster.url(1))
+            .output();
+        let size = "SELECT (COUNT(*) AS ?n) { GRAPH <http://example.org/samples> { ?s ?p ?o } }";
+        assert_eq!(cluster.select(1, size), [[published]], "{count} {statements}: {output:?}");
+    }
+}
+
+#[test]
+fn the_default_graph_is_the_one_that_queries_see() {
+    let cluster = Cluster::builder().nodes(1).set("http.union_default_graph", "true").start();
+    update(
+        &cluster,
+        "INSERT DATA { :a a :Sample; :consent '2020-02-29'^^xsd:date GRAPH :lab { :b a :Sample } }",
+    );
+    for (parameters, count) in
+        [("default", 1), ("graph=default", 1), ("default&union-default-graph=false", 0)]
+    {
+        assert_eq!(results(validate(&cluster, parameters, CONSENT)), count, "{parameters}");
+    }
+}
+
+#[test]
+fn a_predicate_that_means_something_in_a_query_is_an_ordinary_one_in_a_shape() {
+    let cluster = Cluster::start(1);
+    for predicate in ["<http://jena.apache.org/text#query>", "<http://jena.apache.org/ARQ/list#member>"] {
+        let data = format!("<urn:a> a <urn:Sample>; {predicate} 'x' .");
+        cluster.request(1, "PUT", "/store?default").body("text/turtle", data).send().ok();
+        for constraint in
+            [format!("sh:path {predicate}; sh:hasValue 'y'"), format!("sh:path :p; sh:equals {predicate}")]
+        {
+            let shapes = format!(":S sh:targetSubjectsOf {predicate}; {constraint} .");
+            assert_eq!(results(validate(&cluster, "default", &shapes)), 1, "{shapes}");
+        }
+    }
+}
+
+#[test]
+fn a_long_list_of_numbers_is_checked_and_so_is_the_text_of_binary_values() {
+    let cluster = Cluster::start(1);
+    update(
+        &cluster,
+        "INSERT DATA { :a :n 7, 4999, 5000, 07, 7.0, '7', 'x'@en; :hex 'xyz'^^xsd:hexBinary, '0aF1'^^xsd:hexBinary }",
+    );
+    let numbers = String::from_iter((0..5000).map(|n| format!("{n} ")));
+    let listed = format!("sh:in ({numbers} 'x'@en :absent)");
+    assert_eq!(
+        results(validate(&cluster, "default", &format!(":S sh:targetNode :a; sh:path :n; {listed} ."))),
+        4
+    );
+    let nested = format!(":S sh:targetNode 12, 6000, :absent; sh:not [ {listed} ] .");
+    assert_eq!(results(validate(&cluster, "default", &nested)), 2);
+    let binary = ":S sh:targetNode :a; sh:path :hex; sh:datatype xsd:hexBinary .";
+    assert_eq!(results(validate(&cluster, "default", binary)), 1);
+}
+
+#[test]
+fn only_the_write_role_can_have_a_node_fetch_a_context() {
+    let (visits, visited) = std::sync::mpsc::channel();
+    let site = hexad_tests::web_server(move |mut visit| {
+        visits.send(()).unwrap();
+        let context = r#"{ "@context": { "sh": "http://www.w3.org/ns/shacl#" } }"#;
+        let reply = format!("HTTP/1.0 200 OK\r\nContent-Type: application/ld+json\r\n\r\n{context}");
+        std::io::Write::write_all(&mut visit.socket, reply.as_bytes()).ok();
+    });
+    let (builder, admin) =
+        Cluster::builder().nodes(1).set("http.load_from", &format!("['{site}/']")).asking_for_tokens();
+    let mut cluster = builder.start();
+    let shapes = format!(r#"{{ "@context": "{site}/context", "sh:targetNode": 1, "sh:minLength": 1 }}"#);
+    for (role, status, fetches) in [("read", 403, 0), ("write", 200, 1)] {
+        cluster.token = Some(admin.clone());
+        let made = cluster.hexad(&["token", "create", role, "--role", role, "--endpoint", cluster.url(1)]);
+        cluster.token = Some(String::from_utf8(made.stdout).unwrap().trim().into());
+        let reply =
+            cluster.request(1, "POST", "/shacl?default").body("application/ld+json", shapes.clone()).send();
+        assert_eq!((reply.status, visited.try_iter().count()), (status, fetches), "{}", reply.text());
+    }
 }
 
 #[test]

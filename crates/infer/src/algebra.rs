@@ -1,33 +1,9 @@
-//! Small constructors for SPARQL's algebra.
+//! Constructors for the algebra of patterns whose ends may be constants.
 
+use hexad_sparql::compose::{self, join, nothing, select_distinct};
 use oxrdf::{NamedNodeRef, Variable};
 use spargebra::algebra::{Expression, Function, GraphPattern};
 use spargebra::term::TermPattern;
-
-/// It has no solution.
-pub fn nothing() -> GraphPattern {
-    GraphPattern::Values { variables: Vec::new(), bindings: Vec::new() }
-}
-
-pub fn union(patterns: Vec<GraphPattern>) -> GraphPattern {
-    balanced(patterns, |left, right| GraphPattern::Union { left, right }).unwrap_or_else(nothing)
-}
-
-pub fn join(patterns: impl IntoIterator<Item = GraphPattern>) -> GraphPattern {
-    balanced(patterns.into_iter().collect(), |left, right| GraphPattern::Join { left, right })
-        .unwrap_or_default()
-}
-
-type Operator = fn(Box<GraphPattern>, Box<GraphPattern>) -> GraphPattern;
-
-/// Whatever walks the tree recurses on its depth.
-fn balanced(mut patterns: Vec<GraphPattern>, operator: Operator) -> Option<GraphPattern> {
-    if patterns.len() < 2 {
-        return patterns.pop();
-    }
-    let right = patterns.split_off(patterns.len() / 2);
-    Some(operator(Box::new(balanced(patterns, operator)?), Box::new(balanced(right, operator)?)))
-}
 
 /// Each different solution for the variables among these `terms`.
 pub fn distinct(inner: GraphPattern, terms: impl IntoIterator<Item = TermPattern>) -> GraphPattern {
@@ -35,7 +11,7 @@ pub fn distinct(inner: GraphPattern, terms: impl IntoIterator<Item = TermPattern
     let mut variables: Vec<Variable> = terms.into_iter().filter_map(variable).collect();
     variables.sort_unstable();
     variables.dedup();
-    GraphPattern::Distinct { inner: Box::new(GraphPattern::Project { inner: Box::new(inner), variables }) }
+    select_distinct(inner, &variables)
 }
 
 /// Where the `term` is an IRI, and none of the `excluded`.
@@ -59,9 +35,7 @@ pub fn where_no_literal(inner: GraphPattern, term: &TermPattern) -> GraphPattern
 /// By a `test` that no literal passes, and any IRI that the `term` may be.
 fn filter(inner: GraphPattern, term: &TermPattern, test: impl Fn(Expression) -> Expression) -> GraphPattern {
     match term {
-        TermPattern::Variable(variable) => {
-            GraphPattern::Filter { expr: test(variable.clone().into()), inner: Box::new(inner) }
-        }
+        TermPattern::Variable(variable) => compose::filter(inner, test(variable.clone().into())),
         TermPattern::Literal(_) => join([nothing(), inner]),
         _ => inner,
     }

@@ -8,6 +8,8 @@ use crate::way::Way;
 
 /// How many edges of hierarchies may be followed, which takes about a second.
 const STEPS_MAX: usize = 20_000_000;
+/// The reserve is asked again after so many, since it also says when nobody waits for the work any more.
+const STEPS_UNASKED_MAX: usize = 100_000;
 /// How many triple patterns may be written. Each can take a stage.
 const PATTERNS_MAX: usize = 1_000;
 /// With more than this, it pays to ask first which properties are in use.
@@ -45,6 +47,9 @@ impl<'a> Budget<'a> {
 
     pub fn follow(&mut self, steps: usize) -> Result<()> {
         self.steps += steps;
+        if self.steps % STEPS_UNASKED_MAX < steps {
+            (self.reserve)(self.reserved_bytes)?;
+        }
         if self.steps > STEPS_MAX {
             return Err(too_large(&format!("it takes over {STEPS_MAX} steps through the hierarchies")));
         }

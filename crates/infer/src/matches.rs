@@ -6,12 +6,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hexad_model::Result;
 use hexad_sparql::Repetition;
+use hexad_sparql::compose::{join, union};
 use oxrdf::{NamedNode, Variable};
 use spargebra::algebra::GraphPattern;
 use spargebra::term::{NamedNodePattern, TermPattern, TriplePattern};
 
 use crate::Ontology;
-use crate::algebra::{join, union, where_no_literal};
+use crate::algebra::where_no_literal;
 use crate::budget::Budget;
 use crate::expansion::{Edges, Expansion};
 use crate::hierarchy::Direction;

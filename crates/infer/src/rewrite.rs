@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::mem::{replace, take};
 
 use hexad_model::{AllowedGraphs, Result};
+use hexad_sparql::compose::{join, union};
 use hexad_sparql::{Repetition, Reserve, has_zero_steps, name_axiom_graphs, operands_mut};
 use oxrdf::{NamedNode, Variable};
 use spargebra::algebra::{
@@ -12,7 +13,7 @@ use spargebra::algebra::{
 use spargebra::term::{NamedNodePattern, TermPattern, TriplePattern};
 
 use crate::Ontology;
-use crate::algebra::{distinct, join, union};
+use crate::algebra::distinct;
 use crate::budget::{Budget, FEW_PATTERNS_MAX};
 use crate::expansion::Expansion;
 use crate::matches::{Matches, Writer};

@@ -3,11 +3,12 @@
 
 use hexad_model::Result;
 use hexad_sparql::Repetition;
+use hexad_sparql::compose::{join, union};
 use oxrdf::{NamedNodeRef, Variable};
 use spargebra::algebra::{Expression, Function, GraphPattern};
 use spargebra::term::TermPattern;
 
-use crate::algebra::{join, union, where_name};
+use crate::algebra::where_name;
 use crate::matches::Writer;
 use crate::vocabulary::*;
 

@@ -35,6 +35,7 @@ mod node;
 mod placement;
 mod purge;
 mod query;
+mod reader;
 pub mod recovery;
 mod replicas;
 mod status;
@@ -56,6 +57,7 @@ pub use node::Node;
 pub use placement::{PlacementOrder, choose_voters, initial_placement, is_vote_stuck};
 pub use purge::{Requests, Surroundings};
 pub use query::{Answer, Confirmation, QueryRequest, ReadScope, SnapshotChoice};
+pub use reader::{Bound, Question, Reader, Rows};
 pub use replicas::Replicas;
 pub use status::{NodeState, NodeStatus, ReplicaState, ReplicaStatus};
 pub use update::{

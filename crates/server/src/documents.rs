@@ -152,6 +152,8 @@ pub enum Target {
     Graph(GraphName),
     /// To the graphs that they name, or the default one, if a client with these rights may write those.
     Dataset(GraphRights),
+    /// Nothing is stored. Only a client that could `LOAD` a context anyway may have the node fetch one.
+    Shapes { may_fetch_contexts: bool },
 }
 
 impl Target {
@@ -160,6 +162,10 @@ impl Target {
         let (rights, graph) = match (self, named) {
             (Self::Graph(graph), None) => return Ok(graph.clone()),
             (Self::Graph(_), Some(_)) => return Err(Error::Invalid(HAS_OWN_GRAPHS.into())),
+            (Self::Shapes { .. }, None) => return Ok(GraphName::DefaultGraph),
+            (Self::Shapes { .. }, Some(_)) => {
+                return Err(Error::Invalid("the shapes must be triples, and not in a named graph".into()));
+            }
             (Self::Dataset(rights), None) => (rights, GraphName::DefaultGraph),
             (Self::Dataset(rights), Some(TermParts::Iri(iri))) => {
                 let iri = NamedNode::new_unchecked(iri);
@@ -243,6 +249,10 @@ pub async fn parse(
                     unmapped_keys: collector.unmapped_keys,
                 });
             };
+            if let Target::Shapes { may_fetch_contexts: false } = collector.target {
+                let why = "only the write role may have a node fetch a @context; put it in the document";
+                return Err(Error::Forbidden(why.into()).into());
+            }
             let places = &server.settings.load_from;
             let fetch = outbound::fetch_context(places, &url, collector.room.another());
             let context = collector.room.wait_for_server(fetch).await?;

@@ -91,6 +91,7 @@ pub(crate) use problem::Problem;
 pub use resident::resident_bytes;
 pub use settings::Settings;
 pub use unmapped_keys::UNMAPPED_KEYS_HEADER;
+pub use validation::NOTHING_CHECKED;
 pub use waiting::start_node;
 
 pub struct Server {
@@ -107,6 +108,7 @@ pub struct Server {
     jwts: Arc<oidc::Verifier>,
     rooms: room::Rooms,
     plans: plans::Plans,
+    schema_turns: schema::Turns,
     /// One permit for each blocking thread that long documents may take.
     document_threads: Arc<tokio::sync::Semaphore>,
     /// One permit for each body of which a piece may be on its way into a spool.
@@ -165,6 +167,7 @@ impl Server {
             jwts: oidc::Verifier::new(env, settings.oidc_key_age_max),
             rooms: room::Rooms::new(&env.memory, capacity.sockets as usize),
             plans: plans::Plans::new(&env.memory),
+            schema_turns: schema::Turns::new(&env.memory),
             document_threads: Arc::new(tokio::sync::Semaphore::new(documents::THREADS_MAX)),
             body_turns: body::turns(&env.memory),
             spools: spool::Spools::new(env, settings.spool_bytes_max)?,

@@ -1,39 +1,34 @@
-//! Several queries on one snapshot, with a client's rights, whose rows the server itself works on.
+//! What the routes share that [read](Reader) one snapshot with several queries, and work on the rows themselves.
 
 use std::sync::Arc;
 
 use axum::http::StatusCode;
-use hexad_log::{ReadPoint, Warrant};
-use hexad_model::{AllowedGraphs, AnswerRows, CommitNumber, Error, GraphRule, Result, SnapshotName};
-use hexad_node::{AnswerSink, Explain, QueryRequest, ReadScope, SnapshotChoice, Statement, despite_overload};
+use hexad_log::Warrant;
+use hexad_model::{AllowedGraphs, CommitNumber, Error, GraphRule, Result, SnapshotName};
+use hexad_node::{
+    Bound, Explain, Node, QueryRequest, Question, ReadScope, Reader, Rows, SnapshotChoice, Statement,
+    despite_overload,
+};
 use hexad_runtime::{Pool, Reservation};
-use oxrdf::{NamedNode, Term};
-use tokio::sync::SetOnce;
+use hexad_sparql::{Reserve, compose};
+use oxrdf::NamedNode;
+use spargebra::Query;
+use spargebra::algebra::{GraphPattern, QueryDataset};
+use tokio_util::sync::CancellationToken;
 
 use crate::parameters::{self, Parameters};
 use crate::running::Job;
 use crate::{Problem, Server};
 
-/// What a cell takes beside its text, in a vector that may be half empty, and in what is then made of it.
-const CELL_BYTES: usize = 3 * size_of::<Term>();
 /// One answer may take one part in so many of the memory for queries.
 const POOL_PARTS: usize = 16;
 
 #[derive(Clone)]
 pub struct Reading {
-    server: Arc<Server>,
-    job: Arc<Job>,
-    scope: ReadScope,
-    latest: ReadPoint,
+    pub server: Arc<Server>,
+    pub job: Arc<Job>,
+    reader: Arc<Reader<Arc<Node>>>,
     pub commit: CommitNumber,
-}
-
-pub struct Rows {
-    pub rows: Vec<Vec<Option<Term>>>,
-    /// Whether further rows were dropped, for lack of room.
-    pub is_cut: bool,
-    memory: Reservation,
-    bytes_max: usize,
 }
 
 /// The graphs that are read as one.
@@ -78,21 +73,21 @@ impl Data {
         }
     }
 
-    pub fn select(&self, columns: &str, pattern: &str) -> String {
-        let from = String::from_iter(self.named().iter().map(|graph| format!("FROM {graph} ")));
-        format!("SELECT {columns} {from}{{ {pattern} }}")
+    fn query(&self, pattern: GraphPattern) -> Query {
+        let dataset = QueryDataset { default: self.named().to_vec(), named: Some(Vec::new()) };
+        Query::Select { dataset: (!self.named().is_empty()).then_some(dataset), pattern, base_iri: None }
     }
 
     /// Neither a mistyped name nor a hidden graph may pass for an empty one.
     pub async fn refuse_absent(&self, reading: &Reading) -> Result<(), Problem> {
-        if matches!(self, Self::Default) && !reading.scope.graphs.allows_default() {
+        if matches!(self, Self::Default) && !reading.reader.readable().allows_default() {
             return Err(
                 Error::Forbidden("this token may not read the default graph; name another".into()).into()
             );
         }
         for graph in self.named() {
-            let query = format!("SELECT ?any {{ GRAPH {graph} {{ }} }}");
-            if reading.select_all(query, false).await?.rows.is_empty() {
+            let exists = GraphPattern::Graph { name: graph.clone().into(), inner: Box::default() };
+            if reading.select(&Self::Default, compose::select(exists, []), 0).await?.count == 0 {
                 return Err(Problem::new(StatusCode::NOT_FOUND, format!("there is no graph {graph}")));
             }
         }
@@ -107,24 +102,22 @@ impl Reading {
         graphs: AllowedGraphs,
         at: Option<SnapshotName>,
     ) -> Result<Self> {
-        let node = &server.node;
-        let latest = node.read_commit(job.deadline).await?;
-        node.log().layout_at_least(latest.layout_version).await?;
-        let (commit, snapshot) = match at {
-            None => (node.number_of(latest.commit), SnapshotChoice::Fixed(latest)),
-            // A tag may be deleted, and given to another commit.
-            Some(name) => {
-                let commit = node.number_of(node.past_point(&name, latest).await?.commit);
-                (commit, SnapshotChoice::Past(SnapshotName::Number(commit)))
-            }
+        let request = QueryRequest {
+            id: job.id,
+            query: Data::Default.query(GraphPattern::default()).into(),
+            union_default_graph: false,
+            deadline: job.deadline,
+            explain: Explain::No,
+            restartable: false,
+            client: job.client.to_string(),
+            scope: ReadScope { snapshot: at.map_or(SnapshotChoice::Latest, SnapshotChoice::Past), graphs },
+            overlay: None,
+            held_bytes: 0,
+            held_up: Default::default(),
         };
-        Ok(Self {
-            server: server.clone(),
-            job: job.clone(),
-            scope: ReadScope { snapshot, graphs },
-            latest,
-            commit,
-        })
+        let reader = Arc::new(Reader::open(server.node.clone(), None, request).await?);
+        let commit = reader.commit_number().await?;
+        Ok(Self { server: server.clone(), job: job.clone(), reader, commit })
     }
 
     /// The most memory that one answer takes.
@@ -132,63 +125,49 @@ impl Reading {
         self.server.node.env().memory.limit(Pool::Query) / POOL_PARTS
     }
 
-    /// A `LIMIT` may take any rows. The default graph is the union of all if `is_union`.
+    /// Does `work` on another thread, and gives its outcome with the memory that it has reserved, up to `bytes_max`.
+    /// Once this future is dropped, the reserve refuses.
+    pub async fn compute<T: Send + 'static>(
+        &self,
+        bytes_max: usize,
+        work: impl FnOnce(Reserve<'_>) -> Result<T> + Send + 'static,
+    ) -> Result<(T, Reservation)> {
+        let env = self.server.node.env();
+        let mut memory = env.memory.empty(Pool::Query);
+        let is_over = CancellationToken::new();
+        let _ends_work = is_over.clone().drop_guard();
+        let work = move || {
+            let outcome = work(&mut |bytes| match is_over.is_cancelled() {
+                true => Err(Error::Timeout("the request has ended".into())),
+                false => hold(&mut memory, bytes, bytes_max),
+            });
+            Ok((outcome?, memory))
+        };
+        env.tasks.blocking(work).await
+    }
+
+    /// The rows of a `SELECT`, for which the caller holds `held_bytes`. A `LIMIT` may take any rows.
     ///
     /// It has a task of its own, so that queries which are awaited together are not all coordinated on one core.
-    pub async fn select(&self, text: String, is_union: bool) -> Result<Rows> {
+    pub async fn select(&self, data: &Data, pattern: GraphPattern, held_bytes: usize) -> Result<Rows> {
         let this = self.clone();
-        let work = async move { this.parse_and_run(text, is_union).await };
+        let statement = Statement::Unordered(Arc::new(data.query(pattern)));
+        let is_union = data.is_union();
+        let work = async move { this.run(statement, is_union, held_bytes).await };
         self.server.node.env().tasks.spawn(Warrant::scope(Warrant::current(), work)).await
     }
 
-    async fn parse_and_run(&self, text: String, is_union: bool) -> Result<Rows> {
-        let node = &self.server.node;
-        let (mut memory, bytes_max) = (node.env().memory.empty(Pool::Query), self.bytes_max());
-        let parse = move || {
-            let query = hexad_sparql::parse_query_within(&text, None, &mut |bytes| {
-                hold(&mut memory, bytes, 4 * bytes_max)
-            })?;
-            Ok::<_, Error>((Arc::new(query), memory))
-        };
-        let (query, memory) = node.env().tasks.blocking(parse).await?;
-        self.run(Statement::Unordered(query), is_union, memory.bytes()).await
-    }
-
-    /// The caller holds `held_bytes` for the `statement`.
-    pub async fn run(&self, statement: Statement, is_union: bool, held_bytes: usize) -> Result<Rows> {
-        let (node, job, bytes_max) = (&self.server.node, &self.job, self.bytes_max());
-        let run = || {
-            let request = QueryRequest {
-                id: job.id,
-                query: statement.clone(),
-                union_default_graph: is_union,
-                deadline: job.deadline,
-                explain: Explain::No,
-                restartable: true,
-                client: job.client.to_string(),
-                scope: self.scope.clone(),
-                overlay: None,
-                held_bytes,
-                held_up: Default::default(),
-            };
-            let new_sink = move || {
-                Ok(Rows {
-                    rows: Vec::new(),
-                    is_cut: false,
-                    memory: node.env().memory.empty(Pool::Query),
-                    bytes_max,
-                })
-            };
-            node.query_from(Some(Arc::new(SetOnce::new_with(Some(self.latest)))), None, request, new_sink)
-        };
-        // One refusal would waste all the queries before it.
-        Ok(despite_overload(job.deadline, run).await?.sink)
-    }
-
     /// As [`Self::select`], for an answer of which no row may be missing.
-    pub async fn select_all(&self, text: String, is_union: bool) -> Result<Rows> {
-        let rows = self.select(text, is_union).await?;
-        if rows.is_cut { Err(too_large(rows.bytes_max)) } else { Ok(rows) }
+    pub async fn select_all(&self, data: &Data, pattern: GraphPattern) -> Result<Rows> {
+        let rows = self.select(data, pattern, 0).await?;
+        if rows.is_cut { Err(too_large(self.bytes_max())) } else { Ok(rows) }
+    }
+
+    pub async fn run(&self, statement: Statement, is_union: bool, held_bytes: usize) -> Result<Rows> {
+        let bound = Bound::Cut(self.bytes_max());
+        let question = Question { statement, is_union, graphs: AllowedGraphs::ALL, held_bytes, bound };
+        // One refusal would waste all the queries before it.
+        despite_overload(self.job.deadline, || self.reader.ask(&question)).await
     }
 }
 
@@ -207,28 +186,5 @@ pub fn hold(memory: &mut Reservation, bytes: usize, bytes_max: usize) -> Result<
     match bytes <= memory.bytes() || memory.try_resize(bytes) {
         true => Ok(()),
         false => Err(Error::Overloaded("there is no memory for this request just now".into())),
-    }
-}
-
-impl Rows {
-    pub fn size_bytes(&self) -> usize {
-        self.memory.bytes()
-    }
-}
-
-impl AnswerSink for Rows {
-    async fn rows(&mut self, batch: AnswerRows) -> Result<()> {
-        for row in 0..batch.rows {
-            let row_bytes =
-                batch.row(row).map(|cell| CELL_BYTES + 2 * cell.map_or(0, |it| it.encoded().len()));
-            let bytes = self.memory.bytes() + row_bytes.sum::<usize>();
-            self.is_cut |= bytes > self.bytes_max;
-            if self.is_cut {
-                break;
-            }
-            hold(&mut self.memory, bytes, self.bytes_max)?;
-            self.rows.push(batch.row(row).map(|cell| cell.map(|term| term.to_rdf().into_owned())).collect());
-        }
-        Ok(())
     }
 }

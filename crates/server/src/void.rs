@@ -21,6 +21,9 @@ use crate::running::{Job, Kind};
 use crate::schema::{Graph, Schema, Use};
 use crate::{Problem, Server, conditions, description, negotiation, unsupported};
 
+/// A term is in the parsed triples and in the text, and both grow by doubling.
+const ADDRESS_COPIES: usize = 4;
+
 pub async fn handle(server: &Arc<Server>, head: &Parts) -> Result<Response, Problem> {
     conditions::refuse_if_match(&head.headers)?;
     let (client, mut parameters) = (Client::of(head), Parameters::of_url(head)?);
@@ -55,8 +58,11 @@ pub async fn handle(server: &Arc<Server>, head: &Parts) -> Result<Response, Prob
         }
         let (schema, mut memory) =
             (Schema::read(&reading, &data, is_exact).await?, env.memory.empty(Pool::Query));
-        // The document takes about as much as the rows that it is made from.
-        hold(&mut memory, schema.size_bytes(), usize::MAX)?;
+        // The document takes about as much as the rows that it is made from. Only Turtle spells its own address just once.
+        let entries = schema.properties.len() + schema.classes.len() + 2 * schema.graphs.len();
+        let addresses =
+            if format == Format::Turtle { 0 } else { ADDRESS_COPIES * entries * base.as_str().len() };
+        hold(&mut memory, schema.size_bytes() + addresses, usize::MAX)?;
         let warning =
             Some(schema.remarks().join(", and ")).filter(|it| !it.is_empty()).map(|it| [(WARNING, it)]);
         let write = move || {

@@ -1,17 +1,26 @@
 //! The shapes graph, for looking things up. Its errors are bare reasons, which the caller gives a shape's name.
 
+use hexad_model::{Error, Result};
 use oxrdf::vocab::{rdf, rdfs};
 use oxrdf::{NamedNodeRef, TermRef, Triple};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::SH;
+use crate::budget::Budget;
 
-pub(crate) type Reading<T> = Result<T, String>;
+/// What a triple takes in this index, and in the reader's.
+const TRIPLE_BYTES: usize = 768;
+
+type Statement<'a> = (NamedNodeRef<'a>, TermRef<'a>);
 
 pub(crate) struct Graph<'a> {
     pub triples: &'a [Triple],
-    /// In the document's order, and each once.
-    by_subject: FxHashMap<TermRef<'a>, Vec<(NamedNodeRef<'a>, TermRef<'a>)>>,
+    /// Each once, sorted by [`key`], and otherwise in the document's order.
+    by_subject: FxHashMap<TermRef<'a>, Vec<Statement<'a>>>,
+}
+
+pub(crate) fn invalid(why: impl Into<String>) -> Error {
+    Error::Invalid(why.into())
 }
 
 /// What follows `sh:`, if the name begins so.
@@ -19,59 +28,95 @@ pub(crate) fn local_name(name: NamedNodeRef<'_>) -> Option<&str> {
     name.as_str().strip_prefix(SH)
 }
 
+/// SHACL's own predicates come first.
+fn key(predicate: NamedNodeRef<'_>) -> (bool, &str) {
+    local_name(predicate).map_or((true, predicate.as_str()), |name| (false, name))
+}
+
 impl<'a> Graph<'a> {
-    pub fn new(triples: &'a [Triple]) -> Self {
-        let (mut by_subject, mut seen) = (FxHashMap::<_, Vec<_>>::default(), FxHashSet::default());
+    pub fn new(triples: &'a [Triple], budget: &mut Budget<'_>) -> Result<Self> {
+        let mut by_subject = FxHashMap::<_, Vec<Statement<'_>>>::default();
+        let mut seen = FxHashSet::default();
         for triple in triples.iter().filter(|&triple| seen.insert(triple)) {
-            let pair = (triple.predicate.as_ref(), triple.object.as_ref());
-            by_subject.entry(triple.subject.as_ref().into()).or_default().push(pair);
+            budget.spend(TRIPLE_BYTES)?;
+            let statement = (triple.predicate.as_ref(), triple.object.as_ref());
+            by_subject.entry(triple.subject.as_ref().into()).or_default().push(statement);
         }
-        Self { triples, by_subject }
+        by_subject.values_mut().for_each(|statements| statements.sort_by_key(|it| key(it.0)));
+        Ok(Self { triples, by_subject })
     }
 
-    pub fn about(&self, subject: TermRef<'a>) -> &[(NamedNodeRef<'a>, TermRef<'a>)] {
+    pub fn about(&self, subject: TermRef<'a>) -> &[Statement<'a>] {
         self.by_subject.get(&subject).map_or(&[], Vec::as_slice)
     }
 
-    pub fn objects(&self, subject: TermRef<'a>, predicate: NamedNodeRef<'_>) -> Vec<TermRef<'a>> {
-        self.about(subject).iter().filter(|it| it.0 == predicate).map(|it| it.1).collect()
+    /// Those whose predicate is SHACL's.
+    pub fn parameters(&self, subject: TermRef<'a>) -> &[Statement<'a>] {
+        let all = self.about(subject);
+        &all[..all.partition_point(|it| local_name(it.0).is_some())]
+    }
+
+    fn with_key(&self, subject: TermRef<'a>, wanted: (bool, &str)) -> &[Statement<'a>] {
+        let all = self.about(subject);
+        &all[all.partition_point(|it| key(it.0) < wanted)..all.partition_point(|it| key(it.0) <= wanted)]
+    }
+
+    pub fn objects(
+        &self,
+        subject: TermRef<'a>,
+        predicate: NamedNodeRef<'static>,
+    ) -> impl ExactSizeIterator<Item = TermRef<'a>> {
+        self.with_key(subject, key(predicate)).iter().map(|it| it.1)
     }
 
     /// The values of the property with this `name` in SHACL's namespace.
-    pub fn values(&self, subject: TermRef<'a>, name: &str) -> Vec<TermRef<'a>> {
-        self.about(subject).iter().filter(|it| local_name(it.0) == Some(name)).map(|it| it.1).collect()
+    pub fn values(
+        &self,
+        subject: TermRef<'a>,
+        name: &'static str,
+    ) -> impl ExactSizeIterator<Item = TermRef<'a>> {
+        self.with_key(subject, (false, name)).iter().map(|it| it.1)
     }
 
-    pub fn value(&self, subject: TermRef<'a>, name: &str) -> Reading<Option<TermRef<'a>>> {
-        match self.values(subject, name)[..] {
+    pub fn value(&self, subject: TermRef<'a>, name: &str) -> Result<Option<TermRef<'a>>> {
+        match self.with_key(subject, (false, name)) {
             [] => Ok(None),
-            [value] => Ok(Some(value)),
-            _ => Err(format!("it has more than one sh:{name}")),
+            &[(_, value)] => Ok(Some(value)),
+            _ => Err(invalid(format!("it has more than one sh:{name}"))),
         }
     }
 
-    pub fn list(&self, mut cell: TermRef<'a>) -> Reading<Vec<TermRef<'a>>> {
+    pub fn list(&self, mut cell: TermRef<'a>, budget: &mut Budget<'_>) -> Result<Vec<TermRef<'a>>> {
         let mut members = Vec::new();
         while cell != rdf::NIL.into() {
-            match (&self.objects(cell, rdf::FIRST)[..], &self.objects(cell, rdf::REST)[..]) {
-                (&[first], &[rest]) if members.len() < self.by_subject.len() => {
+            budget.work(1)?;
+            match [rdf::FIRST, rdf::REST].map(|predicate| self.with_key(cell, key(predicate))) {
+                [&[(_, first)], &[(_, rest)]] if members.len() < self.by_subject.len() => {
                     members.push(first);
                     cell = rest;
                 }
-                _ => return Err("a list is malformed, or something else stands in its place".into()),
+                _ => return Err(invalid("a list is malformed, or something else stands in its place")),
             }
         }
         Ok(members)
     }
 
-    /// Its types, and the classes above those.
-    pub fn classes_of(&self, node: TermRef<'a>) -> FxHashSet<TermRef<'a>> {
-        let (mut classes, mut pending) = (FxHashSet::default(), self.objects(node, rdf::TYPE));
+    /// The members of the classes that pass a `test`, and of the classes below those.
+    pub fn members_of(&self, test: impl Fn(NamedNodeRef<'_>) -> bool) -> FxHashSet<TermRef<'a>> {
+        let pairs = |predicate: NamedNodeRef<'static>| {
+            let triples = self.triples.iter().filter(move |it| it.predicate == predicate);
+            triples.map(|it| (TermRef::from(it.subject.as_ref()), it.object.as_ref()))
+        };
+        let mut below = FxHashMap::<_, Vec<_>>::default();
+        pairs(rdfs::SUB_CLASS_OF).for_each(|(lower, upper)| below.entry(upper).or_default().push(lower));
+        let named = pairs(rdf::TYPE).chain(pairs(rdfs::SUB_CLASS_OF)).map(|(_, class)| class);
+        let mut pending =
+            Vec::from_iter(named.filter(|class| matches!(class, TermRef::NamedNode(it) if test(*it))));
+        let mut classes = FxHashSet::default();
         while let Some(class) = pending.pop() {
-            if classes.insert(class) {
-                pending.extend(self.objects(class, rdfs::SUB_CLASS_OF));
-            }
+            classes.insert(class);
+            pending.extend(below.remove(&class).unwrap_or_default());
         }
-        classes
+        pairs(rdf::TYPE).filter(|(_, class)| classes.contains(class)).map(|(member, _)| member).collect()
     }
 }

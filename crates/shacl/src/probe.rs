@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use oxrdf::vocab::rdfs;
-use oxrdf::{NamedNode, Term};
+use hexad_sparql::compose::{filter, select_distinct, triple, union, values};
+use oxrdf::vocab::{rdf, rdfs};
+use oxrdf::{NamedNode, NamedNodeRef, Term, Variable};
+use spargebra::algebra::{Expression, GraphPattern, PropertyPathExpression as Path};
 
 use crate::Shapes;
 use crate::shapes::{Constraint, Target, Test};
@@ -16,8 +18,8 @@ pub struct Probed {
 }
 
 impl Shapes {
-    /// The pattern of a `SELECT ?above ?used`, for [`Probed::add`].
-    pub fn probe(&self) -> String {
+    /// Its rows are for [`Probed::add`]. It takes less memory than the shapes have reserved for their terms.
+    pub fn probe(&self) -> GraphPattern {
         let (mut targeted, mut all) = (BTreeSet::new(), BTreeSet::new());
         for shape in &self.all {
             targeted.extend(
@@ -32,26 +34,32 @@ impl Shapes {
             }));
         }
         all.extend(&targeted);
-        let [targeted, all] =
-            [targeted, all].map(|it| Vec::from_iter(it.iter().map(ToString::to_string)).join(" "));
-        format!(
-            "{{ VALUES ?above {{ {all} }} FILTER EXISTS {{ [] {} ?above }} }}
-             UNION {{ VALUES ?used {{ {targeted} }} FILTER EXISTS {{ [] a ?used }} }}",
-            rdfs::SUB_CLASS_OF
-        )
+        let [above, used, any] = ["above", "used", "any"].map(Variable::new_unchecked);
+        let found = |classes: BTreeSet<&NamedNode>, predicate: NamedNodeRef<'_>, class: &Variable| {
+            let is_object =
+                Expression::Exists(Box::new(triple(any.clone(), predicate.into_owned(), class.clone())));
+            filter(values(class, classes.into_iter().map(|it| it.clone().into())), is_object)
+        };
+        let arms = vec![found(all, rdfs::SUB_CLASS_OF, &above), found(targeted, rdf::TYPE, &used)];
+        select_distinct(union(arms), [&above, &used])
     }
 }
 
 impl Probed {
-    pub fn add(&mut self, row: Vec<Option<Term>>) {
+    pub fn add(&mut self, row: &[Option<Term>]) {
         for (classes, cell) in [&mut self.with_subclasses, &mut self.with_members].into_iter().zip(row) {
-            classes.extend(cell.and_then(|class| NamedNode::try_from(class).ok()));
+            classes.extend(cell.clone().and_then(|class| NamedNode::try_from(class).ok()));
         }
     }
 
-    /// The path from a member to the `class`.
-    pub(crate) fn path_to(&self, class: &NamedNode) -> String {
-        if self.with_subclasses.contains(class) { format!("a/{}*", rdfs::SUB_CLASS_OF) } else { "a".into() }
+    /// The `member` is one of the `class`, or of a class below it.
+    pub(crate) fn membership(&self, member: &Variable, class: &NamedNode) -> GraphPattern {
+        let mut path = Path::from(rdf::TYPE.into_owned());
+        if self.with_subclasses.contains(class) {
+            let upwards = Path::ZeroOrMore(Box::new(rdfs::SUB_CLASS_OF.into_owned().into()));
+            path = Path::Sequence(Box::new(path), Box::new(upwards));
+        }
+        GraphPattern::Path { subject: member.clone().into(), path, object: class.clone().into() }
     }
 
     pub(crate) fn may_have_members(&self, class: &NamedNode) -> bool {

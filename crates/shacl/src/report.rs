@@ -4,12 +4,13 @@ use std::fmt::Write;
 
 use oxrdf::vocab::rdfs;
 use oxrdf::{Literal, Term};
+use spargebra::algebra::Function;
 
 use crate::shapes::{Constraint, Test};
-use crate::{Check, SH, Shapes};
+use crate::{SH, Shapes, Violations};
 
-/// One result, from a `row` of the answer to a `check`.
-pub fn result(shapes: &Shapes, check: &Check, row: &[Option<Term>]) -> String {
+/// One result, from a `row` of the answer to one of [`Shapes::queries`].
+pub fn result(shapes: &Shapes, check: Violations, row: &[Option<Term>]) -> String {
     let shape = &shapes.all[check.shape];
     let (parameter, constraint) = &shape.constraints[check.constraint];
     let cell = |column: usize| row.get(column)?.as_ref().map(Term::to_string);
@@ -79,7 +80,12 @@ fn message(constraint: &Constraint) -> String {
         Constraint::Each(Test::Class(class)) => format!("The value must be a member of {class}."),
         Constraint::Each(Test::Datatype(datatype)) => format!("The value must be a valid {datatype}."),
         Constraint::Each(Test::NodeKind(kinds)) => {
-            format!("The value must be of the kind {}.", kinds.join(" or ").replace("is", ""))
+            let name = |kind: &Function| match kind {
+                Function::IsIri => "IRI",
+                Function::IsBlank => "Blank",
+                _ => "Literal",
+            };
+            format!("The value must be of the kind {}.", Vec::from_iter(kinds.iter().map(name)).join(" or "))
         }
         Constraint::Each(Test::Range(operator, bound)) => {
             format!("The value must be {operator} {:.200}.", bound.value())

@@ -7,6 +7,7 @@
 mod aggregate;
 mod axiom_graphs;
 mod clues;
+pub mod compose;
 mod eval;
 mod exact_sum;
 mod expr;
@@ -16,6 +17,7 @@ mod parse;
 mod remote_blank;
 mod repetition;
 mod sort_key;
+mod spelling;
 mod update;
 mod value;
 mod xpath;
@@ -34,5 +36,6 @@ pub use parse::{
 pub use remote_blank::RemoteBlanks;
 pub use repetition::{Repetition, has_zero_steps};
 pub use sort_key::{compare_head, sort_key};
+pub use spelling::spelt_bytes;
 pub use update::{Operation, Transfer, Update};
 pub use value::{Arithmetic, Computed, STRING_BYTES_MAX, is_ill_typed};

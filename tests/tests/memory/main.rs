@@ -10,7 +10,10 @@ mod heads;
 mod large_nodes;
 mod loads;
 mod nesting;
+mod ontologies;
 mod reports;
+mod semantic_fuzz;
+mod shapes;
 mod sick_disk;
 mod stages;
 
@@ -27,6 +30,19 @@ fn small_node() -> Cluster {
 fn assert_within_budget(cluster: &Cluster, node: u32) {
     assert!(cluster.peak_mib(node) < 128, "node {node} took {} MiB", cluster.peak_mib(node));
 }
+
+/// A second after a request has ended, the node must be using less than a third of a core.
+#[track_caller]
+fn assert_comes_to_rest(cluster: &Cluster, after: &str) {
+    std::thread::sleep(Duration::from_secs(1));
+    let before = cluster.cpu_time(1);
+    std::thread::sleep(Duration::from_secs(1));
+    let used = cluster.cpu_time(1) - before;
+    assert!(used < Duration::from_millis(300), "after {after}, the node computed for {used:?} in a second");
+}
+
+const PREFIXES: &str = "PREFIX : <urn:> PREFIX sh: <http://www.w3.org/ns/shacl#> PREFIX owl: <http://www.w3.org/2002/07/owl#>
+    PREFIX rdf: <http://www.w3.org/1999/02/22-rdf-syntax-ns#> PREFIX rdfs: <http://www.w3.org/2000/01/rdf-schema#> ";
 
 /// Runs `work`, and gives the most that any of the `nodes` held meanwhile. Unlike [`Cluster::peak_mib`], that leaves out
 /// the program's own pages.

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use reqwest::header::CONTENT_TYPE;
 
 use super::{Endpoint, checked};
@@ -13,7 +13,9 @@ use super::{Endpoint, checked};
 pub const FAILED: u8 = 2;
 
 #[derive(clap::Args)]
-#[command(after_help = "Exit status 0: the data conforms; 1: it does not; 2: it could not be validated.")]
+#[command(
+    after_help = "Exit status 0: the data conforms; 1: it does not; 2: it could not be validated, or nothing was checked."
+)]
 pub struct Args {
     /// The shapes, in any syntax of triples that `hexad load` reads
     #[arg(long, value_name = "FILE")]
@@ -54,6 +56,10 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let conforms = header("hexad-conforms").context("the answer has no verdict; is it hexad?")? == "true";
     let mut out = std::io::stdout().lock();
     out.write_all(&report).and_then(|()| out.flush())?;
+    if let Some(warning) = header("hexad-warning").filter(|it| it.starts_with(hexad_server::NOTHING_CHECKED))
+    {
+        bail!("{warning}");
+    }
     header("hexad-warning").inspect(|warning| eprintln!("warning: {warning}."));
     let verdict = if conforms { "conforms" } else { "does not conform" };
     eprintln!("The data {verdict} at commit {}.", header("hexad-commit").unwrap_or_default());

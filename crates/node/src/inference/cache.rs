@@ -2,12 +2,15 @@
 //!
 //! Where writes never stop, each query has a new snapshot. So the axioms are taken over from another, if the log's leader says
 //! that no commit between the two has written their predicates. If some have changed, the classes may still be kept.
+//!
+//! One request reads a large ontology while the others wait, or they would take the memory from each other.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
+use futures::future::OptionFuture;
 use futures::{join, try_join};
 use hexad_infer::{Classes, Ontology, Properties, axioms};
 use hexad_model::{AllowedGraphs, Commit, Id, Result, TermList, Vintage};
@@ -18,14 +21,19 @@ use tokio::time::timeout;
 
 use super::Inference;
 use super::choice::Passed;
-use super::reader::{Reader, reserve, room_bytes};
-use crate::QueryRequest;
+use super::reader::{Reader, reserve, room_bytes, still_wanted};
+use crate::lowering::CancelOnDrop;
+use crate::{QueryRequest, SnapshotChoice};
 
 const ENTRIES_MAX: usize = 64;
+/// The most past snapshots that are kept beside the latest, for the same graphs.
+const PAST_ENTRIES_MAX: usize = 3;
+/// A smaller ontology is read by each request that lacks it, since that takes less than a turn would under many writes.
+const SHARED_BYTES_MIN: usize = 256 << 10;
 /// They take up to one part in so many of the memory for queries.
 const POOL_PARTS: usize = 8;
 
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 struct Key {
     axioms: AllowedGraphs,
     reads_relations: bool,
@@ -56,6 +64,14 @@ impl Known {
     pub fn size_bytes(&self) -> usize {
         self.memory.bytes()
     }
+
+    fn last_snapshot(&self) -> Commit {
+        *self.snapshots.lock().end()
+    }
+
+    fn holds_at(&self, commit: Commit) -> bool {
+        self.snapshots.lock().contains(&commit)
+    }
 }
 
 pub(super) enum Freshness {
@@ -67,53 +83,124 @@ pub(super) enum Freshness {
     },
 }
 
-/// The one that was used last is last. With them is how often any has been read.
+/// Whoever holds it may read. It has what was read last, which may be too large to be kept for later requests.
+type Turn = tokio::sync::Mutex<Option<Arc<Known>>>;
+
 #[derive(Default)]
-pub(crate) struct Ontologies(Mutex<Vec<Arc<Known>>>, AtomicU64);
+pub(crate) struct Ontologies {
+    /// The one that was used last is last.
+    entries: Mutex<Vec<Arc<Known>>>,
+    /// Readers of the past have their own, so that they hold up no others.
+    turns: Mutex<Vec<(Key, bool, Weak<Turn>)>>,
+    reads: AtomicU64,
+}
 
 impl Ontologies {
     pub fn forget(&self) {
-        self.0.lock().clear();
+        self.entries.lock().clear();
     }
 
-    /// The one that was read last for such a request, at whatever snapshot.
+    /// That of the latest snapshot that was read for such a request.
     pub fn last_for(&self, request: &QueryRequest, inference: &Inference) -> Option<Arc<Known>> {
-        let key = request.overlay.is_none().then(|| Key::of(request, inference))?;
-        let mut entries = self.0.lock();
-        let position = entries.iter().position(|known| known.key == key)?;
+        self.nearest(&request.overlay.is_none().then(|| Key::of(request, inference))?, Commit::MAX)
+    }
+
+    /// The likeliest to hold at the `commit`: the last one that begins no later, or else the first.
+    fn nearest(&self, key: &Key, commit: Commit) -> Option<Arc<Known>> {
+        let mut entries = self.entries.lock();
+        let rank = |known: &Known| {
+            let first = *known.snapshots.lock().start();
+            (!known.holds_at(commit), first > commit, first.abs_diff(commit))
+        };
+        let own = entries.iter().enumerate().filter(|(_, known)| known.key == *key);
+        let (position, _) = own.min_by_key(|(_, known)| rank(known))?;
         entries[position..].rotate_left(1);
         entries.last().cloned()
     }
 
+    /// What is of the past makes room first.
     fn put(&self, known: Arc<Known>, bytes_max: usize) {
-        let mut entries = self.0.lock();
-        entries.retain(|other| other.key != known.key);
+        let mut entries = self.entries.lock();
+        let key = known.key.clone();
         entries.push(known);
+        let is_past = |entries: &[Arc<Known>], known: &Known| {
+            entries.iter().any(|it| it.key == known.key && it.last_snapshot() > known.last_snapshot())
+        };
+        if entries.iter().filter(|it| it.key == key).count() > 1 + PAST_ENTRIES_MAX {
+            let past = entries.iter().position(|it| it.key == key && is_past(&entries, it));
+            let position = past.or(entries.iter().position(|it| it.key == key));
+            entries.remove(position.expect("some have this key"));
+        }
         let mut bytes: usize = entries.iter().map(|it| it.memory.bytes()).sum();
         while bytes > bytes_max || entries.len() > ENTRIES_MAX {
-            bytes -= entries.remove(0).memory.bytes();
+            let position = entries.iter().position(|it| is_past(&entries, it)).unwrap_or(0);
+            bytes -= entries.remove(position).memory.bytes();
         }
+    }
+
+    fn turn(&self, key: &Key, is_past: bool) -> Arc<Turn> {
+        let mut turns = self.turns.lock();
+        turns.retain(|(.., turn)| turn.strong_count() > 0);
+        let mut own = turns.iter().filter(|it| it.0 == *key && it.1 == is_past);
+        own.find_map(|(.., turn)| turn.upgrade()).unwrap_or_else(|| {
+            let turn = Arc::default();
+            turns.push((key.clone(), is_past, Arc::downgrade(&turn)));
+            turn
+        })
     }
 }
 
 impl crate::Node {
     /// How often it has read the axioms of an ontology.
     pub fn axiom_reads(&self) -> u64 {
-        self.ontologies.1.load(Relaxed)
+        self.ontologies.reads.load(Relaxed)
     }
 }
 
 impl Reader<'_> {
     pub(super) async fn cached_ontology(&self, inference: &Inference) -> Result<Arc<Known>> {
-        let (node, key) = (self.node, Key::of(&self.request, inference));
-        let is_committed = self.request.overlay.is_none();
-        let earlier = node.ontologies.last_for(&self.request, inference);
-        let (ids, unchanged) = match self.freshness_of(inference, earlier.as_ref()).await? {
+        let key = Key::of(&self.request, inference);
+        if self.request.overlay.is_some() {
+            return self.read(key, None, Vec::new(), 0).await;
+        }
+        let ontologies = &self.node.ontologies;
+        let mut earlier = ontologies.nearest(&key, self.commit);
+        let mut freshness = self.freshness_of(inference, earlier.as_ref()).await?;
+        let may_be_large = earlier.as_ref().is_none_or(|it| it.size_bytes() >= SHARED_BYTES_MIN);
+        let must_wait = may_be_large && matches!(freshness, Freshness::Outdated { .. });
+        let is_past = matches!(self.request.scope.snapshot, SnapshotChoice::Past(_));
+        let turn = must_wait.then(|| ontologies.turn(&key, is_past));
+        let mut last_read = OptionFuture::from(turn.as_deref().map(Turn::lock)).await;
+        if let Some(last_read) = &last_read {
+            let newer = last_read.as_ref().filter(|it| it.holds_at(self.commit)).cloned();
+            let newer = newer.or_else(|| ontologies.nearest(&key, self.commit));
+            if newer.as_ref().map(Arc::as_ptr) != earlier.as_ref().map(Arc::as_ptr) {
+                earlier = newer;
+                freshness = self.freshness_of(inference, earlier.as_ref()).await?;
+            }
+        }
+        let (ids, unchanged) = match freshness {
             Freshness::Holds(known) => return Ok(known),
             Freshness::Outdated { ids, unchanged } => (ids, unchanged),
         };
+        last_read.iter_mut().for_each(|it| **it = None);
+        let known = self.read(key, earlier.filter(|_| unchanged > 0), ids, unchanged).await?;
+        last_read.iter_mut().for_each(|it| **it = Some(known.clone()));
+        Ok(known)
+    }
+
+    /// With what [`Self::compare`] has found out about the `earlier` one.
+    async fn read(
+        &self,
+        key: Key,
+        earlier: Option<Arc<Known>>,
+        ids: Vec<Ids>,
+        unchanged: usize,
+    ) -> Result<Arc<Known>> {
+        let node = self.node;
+        let is_committed = self.request.overlay.is_none();
         let unless_changed = |count| earlier.as_ref().filter(|_| unchanged >= count);
-        node.ontologies.1.fetch_add(1, Relaxed);
+        node.ontologies.reads.fetch_add(1, Relaxed);
         let classes = async {
             match unless_changed(axioms::CLASS_PREDICATES.len()) {
                 Some(known) => Ok(known.ontology.classes.clone()),
@@ -122,7 +209,7 @@ impl Reader<'_> {
         };
 
         let restricted = async {
-            match inference.reads_relations {
+            match key.reads_relations {
                 true => Ok(self.names_in(axioms::RESTRICTED.clone(), &key.axioms).await?.names.clone()),
                 false => Ok(Default::default()),
             }
@@ -153,13 +240,10 @@ impl Reader<'_> {
         inference: &Inference,
         earlier: Option<&Arc<Known>>,
     ) -> Result<Freshness> {
-        if let Some(known) = earlier.filter(|known| known.snapshots.lock().contains(&self.commit)) {
+        if let Some(known) = earlier.filter(|known| known.holds_at(self.commit)) {
             return Ok(Freshness::Holds(known.clone()));
         }
-        let (ids, unchanged) = match self.request.overlay {
-            None => self.compare(inference, earlier.map(Arc::as_ref)).await?,
-            Some(_) => Default::default(),
-        };
+        let (ids, unchanged) = self.compare(inference, earlier.map(Arc::as_ref)).await?;
         let Some(known) = earlier.filter(|_| unchanged >= ids.len().max(1)) else {
             return Ok(Freshness::Outdated { ids, unchanged });
         };
@@ -172,8 +256,12 @@ impl Reader<'_> {
         let ((triples, mut memory), room_bytes) =
             (self.triples(&axioms::PROPERTIES, graphs).await?, room_bytes(self.node));
         let read_bytes = memory.bytes();
+        let guard = CancelOnDrop::default();
+        let still_wanted = still_wanted(&guard);
         let build = move || {
-            Properties::new(&triples, &mut |bytes| reserve(&mut memory, read_bytes + bytes, room_bytes))
+            Properties::new(&triples, &mut |bytes| {
+                still_wanted().and_then(|()| reserve(&mut memory, read_bytes + bytes, room_bytes))
+            })
         };
         self.node.env().tasks.blocking(build).await
     }

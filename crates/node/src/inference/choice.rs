@@ -120,12 +120,12 @@ impl Reader<'_> {
         if graphs.rules().is_some_and(|rules| rules.iter().all(|rule| *rule == GraphRule::Default)) {
             return Ok(Vec::new());
         }
-        Ok(self.terms(axioms::graphs(limit), &graphs).await?.terms)
+        Ok(self.terms(axioms::graphs(limit), &graphs).await?.0)
     }
 
     pub(super) async fn default_graph_has_axioms(&self) -> Result<bool> {
         let default = AllowedGraphs::new(vec![GraphRule::Default]).intersection(&self.request.scope.graphs);
-        Ok(!self.terms(axioms::ANY_KIND.clone(), &default).await?.terms.is_empty())
+        Ok(!self.terms(axioms::ANY_KIND.clone(), &default).await?.0.is_empty())
     }
 }
 

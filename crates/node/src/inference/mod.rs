@@ -14,7 +14,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use hexad_exec::{AnswerSink, Explain, StagesSoFar};
 use hexad_infer::axioms::{self, Ignored};
-use hexad_model::{AllowedGraphs, Error, GraphRule, Result, SnapshotName};
+use hexad_model::{AllowedGraphs, Error, GraphRule, Result};
 use hexad_plan::RowOrder;
 use hexad_runtime::{Pool, Reservation};
 use oxrdf::NamedNode;
@@ -29,7 +29,7 @@ pub use self::choice::Chooser;
 pub(crate) use self::reader::Reader;
 use self::reader::{reserve, room_bytes};
 pub(crate) use self::rewriting::{Expanded, Rewriting};
-use crate::{Answer, Confirmation, Node, QueryRequest, SnapshotChoice, Statement};
+use crate::{Answer, Confirmation, Node, QueryRequest, Statement};
 
 const NO_AXIOMS: &str = "nothing was inferred, since no axiom was found; if the ontology is in a named graph, name that with \
                          `axioms`, as explain=plan suggests";
@@ -165,25 +165,7 @@ impl Node {
         confirmed: Option<Confirmation>,
         request: &QueryRequest,
     ) -> Result<Reader<'_>> {
-        let mut request = request.with_query(request.query.clone());
-        let latest = match (&request.scope.snapshot, confirmed) {
-            (&(SnapshotChoice::Fixed(point) | SnapshotChoice::OfWrite(point)), _) => point,
-            (_, Some(latest)) => *latest.wait().await,
-            _ => self.read_commit(request.deadline).await?,
-        };
-        let mut commit = latest.commit;
-        match &mut request.scope.snapshot {
-            SnapshotChoice::Past(name) => {
-                commit = self.past_point(name, latest).await?.commit;
-                // A tag may be deleted, and given to another commit.
-                *name = SnapshotName::Number(self.number_of(commit));
-            }
-            snapshot @ SnapshotChoice::Latest if !request.restartable => {
-                *snapshot = SnapshotChoice::Fixed(latest)
-            }
-            _ => {}
-        }
-        Ok(Reader { node: self, request, latest, commit })
+        Reader::open(self, confirmed, request.with_query(request.query.clone())).await
     }
 }
 
@@ -203,7 +185,7 @@ impl QueryRequest {
         (request, expanded.memory)
     }
 
-    fn with_query(&self, query: Statement) -> Self {
+    pub(crate) fn with_query(&self, query: Statement) -> Self {
         Self {
             query,
             client: self.client.clone(),
@@ -216,7 +198,7 @@ impl QueryRequest {
 
 impl Reader<'_> {
     /// The axioms of the graphs that were chosen, if that choice holds.
-    pub async fn ontology(&self, inference: &Inference) -> Result<Arc<Known>> {
+    pub(crate) async fn ontology(&self, inference: &Inference) -> Result<Arc<Known>> {
         let known = self.cached_ontology(inference).await?;
         let readable = &self.request.scope.graphs;
         if !known.passed.has(inference, readable) {

@@ -10,8 +10,9 @@ use spargebra::Query;
 use spargebra::algebra::GraphPattern;
 
 use super::cache::Known;
-use super::reader::{Names, Reader, reserve, room_bytes};
+use super::reader::{Names, Reader, reserve, room_bytes, still_wanted};
 use super::{Inference, Inferring};
+use crate::lowering::CancelOnDrop;
 use crate::{Node, QueryRequest};
 
 /// If the ontology and the request take less than this, the first rewriting needs no thread of its own.
@@ -87,6 +88,8 @@ impl Rewriting {
     ) -> Result<Expanded> {
         let (env, held_bytes, room_bytes) = (node.env(), request.held_bytes, room_bytes(node));
         let (this, mut memory) = (self.clone(), env.memory.empty(Pool::Query));
+        let guard = CancelOnDrop::default();
+        let still_wanted = still_wanted(&guard);
         let rewrite = move || {
             let options = Options {
                 axiom_graphs: &this.axiom_graphs,
@@ -94,7 +97,9 @@ impl Rewriting {
                 stated_classes: this.stated_classes.as_ref().map(|it| &it.names),
                 used_properties: this.used_properties.as_ref().map(|it| &it.names),
             };
-            let reserve = &mut |bytes| reserve(&mut memory, held_bytes + bytes, room_bytes);
+            let reserve = &mut |bytes| {
+                still_wanted().and_then(|()| reserve(&mut memory, held_bytes + bytes, room_bytes))
+            };
             reserve(0)?;
             let rewritten = this.known.ontology.rewrite(pattern(), options, reserve)?;
             Ok(Expanded { rewritten, memory })

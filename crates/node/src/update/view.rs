@@ -132,7 +132,7 @@ impl<'a> View<'a> {
     pub fn reader(&self) -> Reader<'a> {
         let request =
             self.request_for(Query::Ask { dataset: None, pattern: GraphPattern::default(), base_iri: None });
-        Reader { node: self.node, request, latest: self.at, commit: self.at.commit }
+        Reader { node: &**self.node, request, latest: self.at, commit: self.at.commit }
     }
 
     fn request_for(&self, query: Query) -> QueryRequest {

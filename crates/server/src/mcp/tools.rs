@@ -5,12 +5,12 @@ use std::sync::Arc;
 use hexad_model::Error;
 use hexad_node::Statement;
 use hexad_plan::RowOrder;
+use hexad_sparql::Reserve;
 use oxrdf::{Literal, Term};
 use rmcp::model::{JsonObject, Tool, ToolAnnotations};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use spargebra::Query;
-use spargebra::algebra::GraphPattern;
 
 use super::Exchange;
 use crate::parameters::Parameters;
@@ -141,8 +141,7 @@ impl Exchange {
         .await?;
         let shape = plans::shape_of(&query);
         if let Query::Select { pattern, .. } = &mut query {
-            let inner = Box::new(std::mem::take(pattern));
-            *pattern = GraphPattern::Slice { inner, start: 0, length: Some(ROWS_MAX + 1) };
+            *pattern = hexad_sparql::compose::limit(std::mem::take(pattern), ROWS_MAX + 1);
         }
         let remarks = inference.as_ref().map(|it| it.remarks.clone());
         let statement = match inference {
@@ -152,10 +151,9 @@ impl Exchange {
         self.note.iter().for_each(|note| note.statement(&statement, is_union));
         let found = reading.run(statement, is_union, room.query_pool_bytes()).await?;
         let mut is_cut = found.is_cut;
-        let rows =
-            bounded(found.rows.iter().map(|row| row.iter().map(spelt).collect()), ROWS_MAX, &mut is_cut);
+        let rows = bounded(found.iter().map(|row| row.iter().map(spelt).collect()), ROWS_MAX, &mut is_cut);
         let mut answer = match &*shape {
-            Shape::Boolean => json!({ "boolean": !rows.is_empty() }),
+            Shape::Boolean => json!({ "boolean": found.count > 0 }),
             Shape::Solutions(columns) => json!({ "columns": columns, "rows": rows, "is_cut": is_cut }),
             _ => json!({ "triples": rows, "is_cut": is_cut }),
         };
@@ -227,16 +225,19 @@ impl Exchange {
                 Literal::from(words),
                 HITS_MAX + 1
             );
-            reading.select(query, true).await.map_err(|error| match error {
-                Error::Syntax { message, .. } => Error::Invalid(message),
-                other => other,
-            })
+            let parse = move |reserve: Reserve<'_>| hexad_sparql::parse_query_within(&query, None, reserve);
+            let (query, memory) =
+                reading.compute(4 * reading.bytes_max(), parse).await.map_err(|error| match error {
+                    Error::Syntax { message, .. } => Error::Invalid(message),
+                    other => other,
+                })?;
+            reading.run(Statement::Unordered(Arc::new(query)), true, memory.bytes()).await
         };
         let mut found = search(&words).await?;
-        if found.rows.is_empty() && words.ends_with(char::is_alphanumeric) {
+        if found.count == 0 && words.ends_with(char::is_alphanumeric) {
             found = search(&format!("{words}*")).await?;
         }
-        let hit = |row: &Vec<Option<Term>>| {
+        let hit = |row: &[Option<Term>]| {
             let score = if let Some(Term::Literal(score)) = &row[3] {
                 score.value().parse::<f64>().ok()
             } else {
@@ -246,6 +247,6 @@ impl Exchange {
             json!({ "resource": spelt(&row[0]), "property": spelt(&row[1]), "text": text, "score": score, "class": spelt(&row[4]) })
         };
         let mut is_cut = found.is_cut;
-        Ok(json!({ "hits": bounded(found.rows.iter().map(hit), HITS_MAX, &mut is_cut), "is_cut": is_cut }))
+        Ok(json!({ "hits": bounded(found.iter().map(hit), HITS_MAX, &mut is_cut), "is_cut": is_cut }))
     }
 }

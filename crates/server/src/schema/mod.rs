@@ -4,26 +4,30 @@
 //! store that part comes from a sample. It takes members of each class, and triples of each property, so a class or a property that
 //! is rare is seen whole. See journal/schema.md.
 
+mod sample;
+mod turns;
+
 use std::collections::BTreeMap;
 
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream, try_join};
+use futures::{StreamExt, TryStreamExt, stream, try_join};
 use hexad_model::Result;
-use oxrdf::Term;
+use hexad_node::Rows;
+use hexad_runtime::Reservation;
+use oxrdf::{NamedNode, Term};
+use spargebra::Query;
+use spargebra::algebra::GraphPattern;
 
-use crate::reading::{Data, Reading, Rows};
+use self::sample::{CLASSES_IN_A_QUERY, SAMPLED_MEMBERS, SAMPLED_TRIPLES, Sample};
+use self::turns::Turn;
+pub use self::turns::Turns;
+use crate::reading::{Data, Reading};
 
 /// Up to so many triples are all joined.
 const EXACT_TRIPLES_MAX: u64 = 1_000_000;
-pub const SAMPLED_MEMBERS: usize = 200;
-pub const SAMPLED_TRIPLES: usize = 1_000;
 /// The largest classes that are sampled, and the commonest properties.
 const SAMPLED_TERMS_MAX: usize = 200;
-/// The commonest links between classes that one sample gives. Where things have many classes each, there are thousands.
-const LINKS_MAX: usize = 100;
-/// The same for a small store, unless its client asks for everything.
+/// The commonest links between classes that a small store gives, unless its client asks for everything.
 const ALL_LINKS_MAX: usize = 10_000;
-/// One class's sample has too few rows to pay for the stages of a query.
-const CLASSES_IN_A_QUERY: usize = 10;
 const QUERIES_AT_ONCE: usize = 6;
 const GRAPHS_MAX: usize = 10_000;
 /// With more graphs than this, each has only its size.
@@ -43,8 +47,9 @@ pub struct Schema {
     pub is_sampled: bool,
     /// Whether a list lacks its smaller entries.
     pub is_cut: bool,
-    /// They are emptied, and stand for the memory that this takes.
-    memory: Vec<Rows>,
+    /// That of the rows which this was made from.
+    memory: Vec<Reservation>,
+    _turn: Turn,
 }
 
 #[derive(Default)]
@@ -69,14 +74,22 @@ struct Row(Vec<Option<String>>, Option<u64>);
 
 const DATATYPE: &str = "BIND(DATATYPE(?o) AS ?datatype)";
 
+/// For a `SELECT` that has no stored term.
+fn parse(text: &str) -> GraphPattern {
+    match hexad_sparql::parse_query(text, None) {
+        Ok(Query::Select { pattern, .. }) => pattern,
+        other => unreachable!("{text} gives {other:?}"),
+    }
+}
+
 impl Schema {
     pub async fn read(reading: &Reading, data: &Data, is_exact: bool) -> Result<Self> {
+        let turn = reading.server.schema_turns.wait(&reading.job.client, is_exact).await;
         let count = |keys: &str, pattern: &str, rest: &str| {
-            let columns = format!("{keys} (COUNT(*) AS ?n)");
-            reading.select(
-                format!("{} GROUP BY {keys} ORDER BY DESC(?n) {keys} {rest}", data.select(&columns, pattern)),
-                data.is_union(),
-            )
+            let text = format!(
+                "SELECT {keys} (COUNT(*) AS ?n) {{ {pattern} }} GROUP BY {keys} ORDER BY DESC(?n) {keys} {rest}"
+            );
+            reading.select(data, parse(&text), 0)
         };
         let graphs = async {
             match data.is_union() {
@@ -88,11 +101,10 @@ impl Schema {
         };
         let (properties, classes, graphs) =
             try_join!(count("?p", "?s ?p ?o", ""), count("?c", "?s a ?c", ""), graphs)?;
-        let mut schema = Self::default();
+        let mut schema = Self { _turn: turn, ..Self::default() };
         (schema.properties, schema.triples) = match properties.is_cut {
             true => {
-                let all =
-                    reading.select_all(data.select("(COUNT(*) AS ?n)", "?s ?p ?o"), data.is_union()).await?;
+                let all = reading.select_all(data, parse("SELECT (COUNT(*) AS ?n) { ?s ?p ?o }")).await?;
                 (schema.sizes(properties), schema.take(all).iter().filter_map(|row| row.1).sum())
             }
             false => {
@@ -121,7 +133,7 @@ impl Schema {
             count("?c ?p ?class", "?s a ?c; ?p ?o . ?o a ?class", &limit),
             count("?c ?p ?datatype", &format!("?s a ?c; ?p ?o FILTER(isLiteral(?o)) {DATATYPE}"), ""),
         )?;
-        schema.is_cut |= !is_exact && links.rows.len() == ALL_LINKS_MAX;
+        schema.is_cut |= !is_exact && links.count == ALL_LINKS_MAX;
         schema.add_uses(all, |usage, _, n| usage.triples = n);
         schema.add_uses(links, |usage, cells, n| usage.classes.extend(cells[0].take().map(|it| (it, n))));
         schema.add_uses(values, |usage, cells, n| usage.datatypes.extend(cells[0].take().map(|it| (it, n))));
@@ -139,41 +151,22 @@ impl Schema {
     async fn sample(&mut self, reading: &Reading, data: &Data) -> Result<()> {
         self.is_cut |= self.classes.len().max(self.properties.len()) > SAMPLED_TERMS_MAX;
         let [classes, properties] = [&self.classes, &self.properties].map(|sizes| {
-            Vec::from_iter(
-                sizes.iter().map(|it| &it.0).filter(|it| it.starts_with('<')).take(SAMPLED_TERMS_MAX),
-            )
+            let names = sizes.iter().filter_map(|(term, _)| term.strip_prefix('<')?.strip_suffix('>'));
+            Vec::from_iter(names.take(SAMPLED_TERMS_MAX).map(NamedNode::new_unchecked))
         });
-        let commonest = |keys: &str, pattern: &str| {
-            format!(
-                "{{ SELECT {keys} {{ {pattern} }} GROUP BY {keys} ORDER BY DESC(COUNT(*)) LIMIT {LINKS_MAX} }}"
-            )
+        let mut samples =
+            Vec::from_iter(classes.chunks(CLASSES_IN_A_QUERY).map(|it| Sample::Properties(it.to_vec())));
+        samples.extend(properties.into_iter().map(Sample::Ends));
+        samples.extend(classes.into_iter().map(Sample::Links));
+        let select = |sample: Sample| async move {
+            let rows_max = sample.rows_max();
+            let (query, memory) =
+                reading.compute(4 * reading.bytes_max(), |reserve| sample.query(reserve)).await?;
+            reading.select(data, query, memory.bytes()).await.map(|rows| (rows, rows_max))
         };
-        let members = |class: &str| format!("{{ SELECT ?s {{ ?s a {class} }} LIMIT {SAMPLED_MEMBERS} }}");
-        let of_classes = |classes: &[&String]| {
-            let arms =
-                Vec::from_iter(classes.iter().map(|it| format!("{{ {} BIND({it} AS ?c) }}", members(it))));
-            format!("SELECT DISTINCT ?c ?p ?datatype {{ {} ?s ?p ?o {DATATYPE} }}", arms.join(" UNION "))
-        };
-        let of_class = |class: &&String| {
-            let links = commonest("?p ?class", &format!("{} ?s ?p ?o . ?o a ?class", members(class)));
-            format!("{links} BIND({class} AS ?c)")
-        };
-        let of_property = |property: &String| {
-            let triples = format!("{{ SELECT ?s ?o {{ ?s {property} ?o }} LIMIT {SAMPLED_TRIPLES} }}");
-            let pattern = format!("{triples} ?s a ?c OPTIONAL {{ ?o a ?class }} {DATATYPE}");
-            format!("{} BIND({property} AS ?p)", commonest("?c ?class ?datatype", &pattern))
-        };
-        // Each comes with the number of rows at which it stops.
-        let patterns = (classes.chunks(CLASSES_IN_A_QUERY).map(|it| (of_classes(it), usize::MAX)))
-            .chain(properties.into_iter().map(|it| (of_property(it), LINKS_MAX)))
-            .chain(classes.iter().map(|it| (of_class(it), LINKS_MAX)));
-        let select = |(pattern, rows_max): (String, usize)| {
-            let query = data.select("?c ?p ?class ?datatype ?n", &pattern);
-            reading.select(query, data.is_union()).map_ok(move |rows| (rows, rows_max))
-        };
-        let mut answers = stream::iter(Vec::from_iter(patterns)).map(select).buffered(QUERIES_AT_ONCE);
+        let mut answers = stream::iter(samples).map(select).buffered(QUERIES_AT_ONCE);
         while let Some((rows, rows_max)) = answers.try_next().await? {
-            self.is_cut |= rows.rows.len() == rows_max;
+            self.is_cut |= Some(rows.count) == rows_max;
             self.add_uses(rows, |usage, cells, _| {
                 usage.classes.extend(cells[0].take().map(|it| (it, None)));
                 usage.datatypes.extend(cells[1].take().map(|it| (it, None)));
@@ -187,21 +180,18 @@ impl Schema {
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.memory.iter().map(Rows::size_bytes).sum()
+        self.memory.iter().map(Reservation::bytes).sum()
     }
 
-    fn take(&mut self, mut found: Rows) -> Vec<Row> {
-        let row = |mut cells: Vec<Option<Term>>| {
-            let count = if let Some(Some(Term::Literal(count))) = cells.pop() {
-                count.value().parse().ok()
-            } else {
-                None
-            };
-            Row(cells.iter().map(|cell| cell.as_ref().map(Term::to_string)).collect(), count)
+    fn take(&mut self, found: Rows) -> Vec<Row> {
+        let row = |cells: &[Option<Term>]| {
+            let (last, others) = cells.split_last()?;
+            let count = if let Some(Term::Literal(count)) = last { count.value().parse().ok() } else { None };
+            Some(Row(others.iter().map(|cell| cell.as_ref().map(Term::to_string)).collect(), count))
         };
-        let rows = std::mem::take(&mut found.rows).into_iter().map(row).collect();
+        let rows = found.iter().filter_map(row).collect();
         self.is_cut |= found.is_cut;
-        self.memory.push(found);
+        self.memory.push(found.memory);
         rows
     }
 
