@@ -13,6 +13,6 @@ A handler's notes of graphs now add up, so a second note cannot hide the first. 
 
 **Not chosen.** To note a request only where it takes a snapshot or appends would let syntax errors be counted too. But a path that forgot the note would go unrecorded, and there are many paths.
 
-**Cost.** Each malformed query of a client that may query has a record. Its allowance bounds those.
+**Cost.** Each malformed query of a client that may query has a record. [Its allowance](LM8-one-reader-fills-the-disk.md) bounds those.
 
 **Tests.** `tests/tests/audit/deeds.rs`, and the case of `explain` in `each_route_that_gives_data_leaves_a_record_with_its_graphs`. Each fails on 14e1b461.

@@ -1,7 +1,8 @@
 //! `hexad node`: one node, in the foreground.
 //!
 //! SIGTERM drains it: it takes no new clients, answers those that it has, and hands over what it leads.
-//! SIGINT stops it at once, which is as safe as any crash. Either way it first notes the last commit that it has seen.
+//! SIGINT stops it at once, which is as safe as any crash. Either way it first notes the last commit that it has seen, and
+//! closes its audit.
 
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
@@ -174,7 +175,8 @@ pub fn run(args: Args) -> Result<()> {
             _ = interrupt.recv() => {}
             () = owner_gone(args.owner) => {}
         }
-        if let Some(node) = running.get() {
+        if let Some((node, server)) = running.get() {
+            server.close_audit().await;
             node.note_last_commit().await;
         }
         Ok(())
@@ -276,12 +278,12 @@ impl Plan {
         })
     }
 
-    /// Puts the node in `running` once it has started.
+    /// Puts the node and its server in `running` once it has started.
     async fn serve(
         self,
         stop: CancellationToken,
         guard: &allocator::Guard,
-        running: &OnceLock<Arc<Node>>,
+        running: &OnceLock<(Arc<Node>, Arc<Server>)>,
         files: NodeFiles,
     ) -> Result<()> {
         let listener = Listener::bind(self.http_address, self.http_tls)
@@ -309,7 +311,8 @@ impl Plan {
         };
         let Some(node) = started.transpose()? else { return Ok(()) };
         node.set_surroundings(NodeFiles { key: self.key, ..files });
-        running.get_or_init(|| node.clone());
+        let server = Server::new(node.clone(), self.http, &listener, stop)?;
+        running.get_or_init(|| (node.clone(), server.clone()));
         // Before any write is taken. From then on, empty folders mean that data has been lost.
         if let Some(path) = &self.founding_permit {
             remove_durably(path).with_context(|| format!("cannot remove {}", path.display()))?;
@@ -320,7 +323,7 @@ impl Plan {
             reason = bootstrap.env().halted() => return Err(reason.into()),
             reason = bootstrap.expelled() => return Err(reason.into()),
             // On this thread, which is not one of the pool's, each of its timers and connections would wake two.
-            served = node.env().tasks.spawn(Server::run(node.clone(), self.http, listener, stop)) => served?,
+            () = node.env().tasks.spawn(server.run(listener)) => {}
         }
         node.hand_over().await;
         tracing::info!("drained");

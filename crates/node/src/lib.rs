@@ -65,3 +65,6 @@ pub use update::{
     graph_name, writer_name,
 };
 pub use write::{Part, Placeholders, Spool, StagedWrite, Step, WriteRequest};
+
+/// Where the server keeps its audit. Its records outlast the data, so a folder that has nothing else counts as empty.
+pub const AUDIT_FOLDER: &str = "audit";

@@ -71,6 +71,9 @@ pub(crate) trait Volume: Send + Sync {
     fn free_bytes_for_new_files(&self) -> io::Result<u64> {
         self.free_bytes()
     }
+    fn free_bytes_in(&self, _folder: &Path) -> io::Result<u64> {
+        self.free_bytes()
+    }
     fn open_files_max(&self) -> Option<u64>;
 }
 
@@ -363,6 +366,12 @@ impl Disk {
         self.volume.free_bytes().map_err(failed("measure", &self.top))
     }
 
+    /// As [`Disk::free_bytes`], for a folder that may have a volume of its own.
+    pub fn free_bytes_in(&self, folder: impl AsRef<Path>) -> Result<u64> {
+        let path = self.root.join(folder);
+        self.volume.free_bytes_in(&path).map_err(failed("measure", self.shown(&path)))
+    }
+
     /// As [`Disk::free_bytes`], but 0 on a disk that is out of inodes, where only old files can grow.
     pub fn free_bytes_for_new_files(&self) -> Result<u64> {
         self.volume.free_bytes_for_new_files().map_err(failed("measure", &self.top))
@@ -584,6 +593,11 @@ impl Volume for Folder {
 
     fn free_bytes(&self) -> io::Result<u64> {
         let stats = rustix::fs::fstatvfs(&self.handle)?;
+        Ok(stats.f_bavail * stats.f_frsize)
+    }
+
+    fn free_bytes_in(&self, folder: &Path) -> io::Result<u64> {
+        let stats = rustix::fs::statvfs(self.locate(folder)?)?;
         Ok(stats.f_bavail * stats.f_frsize)
     }
 

@@ -46,7 +46,8 @@ pub async fn admit<'a>(server: &'a Server, role: Role, head: &mut Parts) -> Resu
             Box::pin(server.node.wait_until_purged(deadline)).await?;
         }
     }
-    let under_way = server.limits.admit(&client.name, &server.settings);
+    let allowance = server.audit.as_ref().map_or(Ok(()), |audit| audit.check_allowance(&client, role));
+    let under_way = allowance.and_then(|()| server.limits.admit(&client.name, &server.settings));
     head.extensions.insert(client);
     match under_way {
         Ok(under_way) => {

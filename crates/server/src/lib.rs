@@ -55,6 +55,7 @@ mod reading;
 mod reports;
 mod resident;
 pub mod results;
+mod revocation;
 mod room;
 mod routes;
 mod running;
@@ -82,7 +83,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use admin::tokens::{check_token_name, new_token, parse_token_lifetime, token_hash};
 pub use admin::{NOT_MEMBERS, ORDER_STUCK};
-pub use audit::{AuditNodes, AuditPage, AuditRecord};
+pub use audit::{AuditGap, AuditNodes, AuditPage, AuditRecord, AuditSurvey};
 pub use listen::Listener;
 pub use oidc::check_provider;
 pub use prefixes::PREFIXES_USED_MAX;
@@ -104,7 +105,7 @@ pub struct Server {
     hosts: Arc<hosts::Hosts>,
     connections: Arc<connections::Connections>,
     known_commits: arrival::KnownCommits,
-    clocks: clocks::Clocks,
+    clocks: Arc<clocks::Clocks>,
     jwts: Arc<oidc::Verifier>,
     rooms: room::Rooms,
     plans: plans::Plans,
@@ -125,22 +126,28 @@ pub struct Server {
 }
 
 impl Server {
-    /// Serves clients until `stop` is cancelled, then until the requests under way are answered, or
+    /// Serves clients until its `stop` is cancelled, then until the requests under way are answered, or
     /// [`Settings::drain_time_max`] has passed.
-    pub async fn run(
-        node: Arc<Node>,
-        settings: Settings,
-        listener: Listener,
-        stop: CancellationToken,
-    ) -> Result<()> {
-        let server = Self::new(node, settings, &listener, stop)?;
-        admin::answer_peers(&server);
-        audit::answer_peers(&server);
-        listener.serve(&server, routes::router(&server)).await;
-        Ok(())
+    pub async fn run(self: Arc<Self>, listener: Listener) {
+        admin::answer_peers(&self);
+        audit::answer_peers(&self);
+        if self.audit.is_none()
+            && let Err(error) = audit::Audit::note_absence(self.node.env()).await
+        {
+            tracing::warn!(%error, "cannot note in audit/ that this node runs without http.audit_keep");
+        }
+        listener.serve(&self, routes::router(&self)).await;
+        self.close_audit().await;
     }
 
-    fn new(
+    /// For a node that is about to end. If it has an audit, it answers nothing afterwards.
+    pub async fn close_audit(&self) {
+        if let Some(audit) = &self.audit {
+            audit.stop().await;
+        }
+    }
+
+    pub fn new(
         node: Arc<Node>,
         settings: Settings,
         listener: &Listener,
@@ -156,6 +163,7 @@ impl Server {
         let capacity = listen::capacity(&env.memory, &settings);
         let connections = connections::Connections::new(capacity, &env.memory);
         node.set_requests(connections.clone());
+        let clocks = Arc::new(clocks::Clocks::new(env));
         Ok(Arc::new(Self {
             scheme: listener.scheme(),
             sparql_iri: format!("{}sparql", settings.base_iri.as_str()),
@@ -163,7 +171,6 @@ impl Server {
             connections,
             // A start that was paused may have left old requests in the listener's backlog.
             known_commits: arrival::KnownCommits::new(listener.is_new()),
-            clocks: clocks::Clocks::new(env),
             jwts: oidc::Verifier::new(env, settings.oidc_key_age_max),
             rooms: room::Rooms::new(&env.memory, capacity.sockets as usize),
             plans: plans::Plans::new(&env.memory),
@@ -174,7 +181,8 @@ impl Server {
             limits: limits::Limits::default(),
             running: running::Running::default(),
             metrics: metrics::Metrics::new(&node),
-            audit: settings.audit_keep.map(|keep| audit::Audit::start(env, keep)),
+            audit: settings.audit_keep.map(|keep| audit::Audit::start(&node, &clocks, keep)),
+            clocks,
             cluster_report: reports::SharedReport::new(),
             started: Instant::now(),
             draining: stop,

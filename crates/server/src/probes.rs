@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::Server;
+use crate::audit::Audit;
 
 /// The body of `/ready`, whether it says yes or no.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -75,6 +76,9 @@ async fn ready(State(server): State<Arc<Server>>) -> Response {
     let sickness =
         status.disk_sickness.map(|sickness| format!("this node is not ready: {}", sickness.reason));
     let detail = match status.state {
+        NodeState::Ready if server.audit.as_ref().is_some_and(Audit::is_failing) => {
+            "this node cannot write its audit, and so gives out no data"
+        }
         NodeState::Ready => return Json(readiness).into_response(),
         NodeState::CatchingUp => "this node is catching up",
         NodeState::Unreachable => "this node cannot reach the commit log",

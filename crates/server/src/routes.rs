@@ -23,6 +23,7 @@ use tower::{Layer, ServiceExt, service_fn};
 use tower_http::cors::{AllowHeaders, AllowOrigin, Any, CorsLayer};
 
 use crate::access::{Client, beside_check};
+use crate::revocation::break_off_if_revoked;
 use crate::{
     Problem, Role, Server, admin, conditions, form_timeout, graph_store, guard, history, metrics, prefixes,
     probes, protocol, workbench,
@@ -104,7 +105,7 @@ async fn serve(server: &Arc<Server>, endpoint: Endpoint, request: Request) -> Re
     };
     let warrant = Some(Client::of(&head).warrant);
     // Every connection keeps room for this future, so all but a query's is boxed.
-    match (endpoint, &head.method) {
+    let outcome = match (endpoint, &head.method) {
         (Endpoint::Sparql, &(Method::GET | Method::HEAD | Method::POST)) => {
             beside_check(server, &head, pin!(Warrant::scope(warrant, protocol::handle(server, &head, body))))
                 .await
@@ -128,8 +129,8 @@ async fn serve(server: &Arc<Server>, endpoint: Endpoint, request: Request) -> Re
         (Endpoint::Void, method) => {
             return ([(header::ALLOW, "GET,HEAD")], method_not_allowed(method)).into_response();
         }
-    }
-    .into_response()
+    };
+    break_off_if_revoked(&server.node, warrant, outcome.into_response())
 }
 
 pub fn router(server: &Arc<Server>) -> Router {
@@ -150,7 +151,8 @@ pub fn router(server: &Arc<Server>) -> Router {
         }
         crate::audit::Announcement::make(&head).await?;
         let warrant = Some(Client::of(&head).warrant);
-        Ok(Warrant::scope(warrant, next.run(Request::from_parts(head, body))).await)
+        let response = Warrant::scope(warrant, next.run(Request::from_parts(head, body))).await;
+        Ok(break_off_if_revoked(&server.node, warrant, response))
     }
     let needing = |role, routes: Router<Arc<Server>>| {
         routes.route_layer(from_fn_with_state((server.clone(), role), guarded))
@@ -173,9 +175,10 @@ pub fn router(server: &Arc<Server>) -> Router {
         .with_state(server.clone())
 }
 
-/// Of the router's paths, only the loader's do.
+/// Of the router's paths, only the loader's and the audit's do.
 fn takes_body(path: &str) -> bool {
     path.strip_prefix(confined::PATH_PREFIX).unwrap_or(path).starts_with("/load/")
+        || path.starts_with(crate::audit::PAGE_PATH)
 }
 
 /// Parameters that were posted as a form must not be left out without a word.

@@ -14,7 +14,7 @@ use crate::connections::Connection;
 use crate::parameters::Parameters;
 use crate::results::{Format, invalid_line};
 use crate::sink::Streamed;
-use crate::{Problem, Server, guard};
+use crate::{Problem, Server, guard, revocation};
 
 /// How far a streamed query may run ahead of its client.
 const STREAM_CHUNKS_AHEAD: usize = 4;
@@ -52,7 +52,9 @@ pub async fn body<F: Future<Output = Result<(), Problem>> + Send + 'static>(
     let rest = stream::unfold((receiver, task), async |(mut receiver, task)| {
         Some((receiver.recv().await?, (receiver, task)))
     });
+    let check_rights = revocation::watch(&server.node, Warrant::current());
     let chunks = stream::iter([first]).chain(rest).flat_map(move |piece| {
+        let piece = check_rights().map_or_else(|refusal| Streamed::Failed(refusal.into()), |()| piece);
         let (chunk, last, failed) = match piece {
             Streamed::Chunk(chunk) => (chunk, false, false),
             Streamed::Last(chunk) => (chunk, true, false),

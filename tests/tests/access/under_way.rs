@@ -164,3 +164,26 @@ fn a_streamed_patch_has_nothing_that_was_written_after_its_token_was_revoked() {
         assert!(!String::from_utf8_lossy(&received).contains("secret"));
     }
 }
+
+#[test]
+fn a_long_answer_breaks_off_once_its_token_is_revoked() {
+    let (builder, admin) = locked();
+    let cluster = builder.nodes(1).start();
+    let triples = String::from_iter((0..700).map(|it| format!("<urn:s{it}> <urn:p> '{it:0100}' . ")));
+    with(&admin, cluster.update_request(1, &format!("INSERT DATA {{ {triples} }}"))).send().ok();
+    // Its answer has 100 MB, and the sockets' buffers hold a few.
+    let query = "SELECT+?o+?z+%7B+?s+?p+?o.+?x+?y+?z+%7D&order=any&format=csv";
+    for streams in [true, false] {
+        let token = create(&cluster, &admin, "leaked", "read");
+        let mut socket = TcpStream::connect(cluster.url(1).trim_start_matches("http://")).unwrap();
+        let headers = format!("Host: localhost\r\nAuthorization: Bearer {token}\r\nConnection: close");
+        write!(socket, "GET /sparql?query={query}&stream={streams} HTTP/1.1\r\n{headers}\r\n\r\n").unwrap();
+        let (mut start, mut rest) = ([0; 12], Vec::new());
+        socket.read_exact(&mut start).unwrap();
+        assert_eq!(&start, b"HTTP/1.1 200");
+        run(&cluster, &["token", "revoke", "leaked", "--token", &admin]);
+        _ = socket.read_to_end(&mut rest);
+        assert!(rest.len() < 40 << 20, "stream={streams}: {} bytes", rest.len());
+        assert_eq!(String::from_utf8_lossy(&rest).contains("revoked"), streams);
+    }
+}

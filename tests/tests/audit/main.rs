@@ -1,19 +1,24 @@
 //! The audit of reads.
 
 mod deeds;
+mod gaps;
+mod keeping;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use hexad_tests::{Cluster, preloadable, wait_until};
+use hexad_tests::{Builder, Cluster, preloadable, wait_until};
 use serde_json::{Value, json};
 
 const DATA: &str = "INSERT DATA { <urn:a> <urn:p> 1 GRAPH <urn:donors> { <urn:d> <urn:name> 'Zyxwv' } GRAPH <urn:open> { <urn:o> <urn:p> 2 } }";
 
 fn audited(nodes: usize) -> Cluster {
-    let (builder, admin) =
-        Cluster::builder().nodes(nodes).set("http.audit_keep", "'90d'").asking_for_tokens();
+    audited_with(Cluster::builder().nodes(nodes))
+}
+
+fn audited_with(builder: Builder) -> Cluster {
+    let (builder, admin) = builder.set("http.audit_keep", "'90d'").asking_for_tokens();
     let mut cluster = builder.start();
     cluster.token = Some(admin);
     cluster.update(1, DATA).ok();
@@ -26,11 +31,38 @@ fn run(cluster: &Cluster, args: &[&str]) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
+struct Listed {
+    is_success: bool,
+    records: Vec<Value>,
+    remarks: String,
+}
+
+fn list(cluster: &Cluster, filter: &[&str]) -> Listed {
+    let output = cluster.hexad(&[&["audit", "--json", "--endpoint", cluster.url(1)], filter].concat());
+    let records =
+        serde_json::Deserializer::from_slice(&output.stdout).into_iter().map(Result::unwrap).collect();
+    Listed {
+        is_success: output.status.success(),
+        records,
+        remarks: String::from_utf8(output.stderr).unwrap(),
+    }
+}
+
 fn records(cluster: &Cluster, filter: &[&str]) -> Vec<Value> {
-    run(cluster, &[&["audit", "--json"], filter].concat())
-        .lines()
-        .map(|line| serde_json::from_str(line).unwrap())
-        .collect()
+    let listed = list(cluster, filter);
+    assert!(listed.is_success, "{filter:?}: {}", listed.remarks);
+    listed.records
+}
+
+/// Reads the graph `urn:read:NUMBER`.
+fn read(cluster: &Cluster, node: u32, number: usize) {
+    cluster.query(node, &format!("ASK {{ GRAPH <urn:read:{number}> {{ ?s ?p ?o }} }}")).ok();
+}
+
+/// The numbers of the listed [`read`]s.
+fn reads(cluster: &Cluster) -> Vec<usize> {
+    let number = |it: &Value| it["graphs"][0].as_str()?.strip_prefix("urn:read:")?.parse().ok();
+    records(cluster, &[]).iter().filter_map(number).collect()
 }
 
 fn folder(cluster: &Cluster, node: u32) -> PathBuf {
@@ -40,7 +72,7 @@ fn folder(cluster: &Cluster, node: u32) -> PathBuf {
 fn on_disk(cluster: &Cluster, node: u32) -> String {
     hexad_tests::contents(&folder(cluster, node))
         .into_values()
-        .map(|it| String::from_utf8(it).unwrap())
+        .map(|it| String::from_utf8_lossy(&it).into_owned())
         .collect()
 }
 
@@ -187,7 +219,7 @@ fn every_answer_that_left_has_its_record_after_a_kill_and_a_silent_node_is_named
 
     let last = hexad_tests::contents(&folder(&cluster, 3))
         .into_iter()
-        .rfind(|it| it.0.extension().is_some())
+        .rfind(|it| it.0.extension().is_some() && it.0.parent() == Some(&folder(&cluster, 3)))
         .unwrap();
     std::fs::write(last.0, [&last.1[..], b"{\"time\":\"20"].concat()).unwrap();
     cluster.restart(3);

@@ -1,13 +1,14 @@
 //! `hexad audit`.
 
-use std::collections::VecDeque;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{BufWriter, Write, stdout};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use hexad_model::{GraphRule, NodeId};
-use hexad_server::{AuditNodes, AuditPage, AuditRecord};
+use hexad_server::{AuditGap, AuditNodes, AuditPage, AuditRecord, AuditSurvey};
 use humantime_serde::re::humantime;
 use reqwest::Method;
 
@@ -17,7 +18,7 @@ const NODES_AT_ONCE: usize = 32;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "The nodes need the setting http.audit_keep. The exit status is 1 if any could not be asked."
+    after_help = "The nodes need the setting http.audit_keep. The exit status is 1 if any could not be asked, or if records are known to be missing."
 )]
 pub struct Args {
     /// Only what could have read this graph: an IRI, a prefix that ends in `*`, or `default`
@@ -58,57 +59,110 @@ fn parse_time(text: &str) -> Result<SystemTime> {
     Ok(time.max(SystemTime::UNIX_EPOCH))
 }
 
-/// One node's records, which are in the order of their times.
+/// The files of one node as one node holds them, whose records are in the order of their times.
 struct Source {
-    node: NodeId,
-    /// The time before which it has none, once it has answered.
-    begins: Option<String>,
+    holder: NodeId,
+    /// `None` for the holder's own files.
+    copies_of: Option<NodeId>,
     records: VecDeque<AuditRecord>,
     /// Where its next page begins, if it has one.
     next: Option<String>,
-    failure: Option<anyhow::Error>,
 }
 
 impl Source {
-    /// Afterwards it has a record, or never will.
-    async fn fill(&mut self, args: &Args, client: &reqwest::Client) {
-        while self.records.is_empty()
-            && let Some(after) = self.next.take()
+    fn new(holder: NodeId, copies_of: Option<NodeId>) -> Self {
+        Self { holder, copies_of, records: VecDeque::new(), next: Some("0-0".into()) }
+    }
+}
+
+struct Listing<'a> {
+    args: &'a Args,
+    client: reqwest::Client,
+    survey: RefCell<AuditSurvey>,
+    /// The copies that the nodes have named, and that have yet to be read.
+    copies: RefCell<Vec<Source>>,
+    failures: RefCell<BTreeMap<NodeId, anyhow::Error>>,
+}
+
+impl Listing<'_> {
+    async fn page(&self, source: &Source, after: String) -> Result<AuditPage> {
+        let (args, client) = (self.args, &self.client);
+        let url = format!("{}/admin/audit/{}", args.endpoint.base_url(), source.holder);
+        let request = match &args.query {
+            Some(text) => client.post(url).form(&[("query", text)]),
+            None => client.get(url),
+        };
+        let request = request
+            .query(&[
+                ("after", &Some(after)),
+                ("copies-of", &source.copies_of.map(|it| it.to_string())),
+                ("user", &args.user),
+                ("since", &args.since_text()),
+            ])
+            .query(&Vec::from_iter(args.graph.iter().map(|rule| ("graph", rule.to_string()))));
+        Ok(checked(request.send().await?, "").await?.json().await?)
+    }
+
+    /// Afterwards the source has a record, or never will.
+    async fn fill(&self, source: &mut Source) {
+        while source.records.is_empty()
+            && let Some(after) = source.next.take()
         {
-            let request = (client.get(format!("{}/admin/audit/{}", args.endpoint.base_url(), self.node)))
-                .query(&[
-                    ("after", &Some(after)),
-                    ("user", &args.user),
-                    ("query", &args.query),
-                    ("since", &args.since_text()),
-                ])
-                .query(&Vec::from_iter(args.graph.iter().map(|rule| ("graph", rule.to_string()))));
-            let page =
-                async { anyhow::Ok(checked(request.send().await?, "").await?.json::<AuditPage>().await?) };
-            match page.await {
-                Ok(page) => {
-                    self.begins.get_or_insert(page.begins);
-                    (self.records, self.next) = (page.records.into(), page.next);
+            match self.page(source, after).await {
+                Ok(mut page) => {
+                    let copied = page.holdings.iter().flat_map(|it| &it.copies);
+                    self.copies
+                        .borrow_mut()
+                        .extend(copied.map(|&node| Source::new(source.holder, Some(node))));
+                    source.next = page.next.take();
+                    let node = source.copies_of.unwrap_or(source.holder);
+                    source.records = self.survey.borrow_mut().take(node, page).into();
                 }
-                Err(error) => self.failure = Some(error),
+                Err(error) => drop(self.failures.borrow_mut().insert(source.holder, error)),
             }
         }
+    }
+
+    async fn open(&self, mut sources: Vec<Source>) -> Vec<Source> {
+        stream::iter(&mut sources).for_each_concurrent(NODES_AT_ONCE, |source| self.fill(source)).await;
+        sources
+    }
+
+    /// Says what the list may lack, and fails if it is known to lack anything.
+    fn judge(self, nodes: &AuditNodes) -> Result<()> {
+        let (survey, failures) = (self.survey.into_inner(), self.failures.into_inner());
+        let since = self.args.since_text().unwrap_or_default();
+        let gaps = survey.gaps(nodes, &since).into_iter().filter(|gap| !failures.contains_key(&gap.node));
+        let (certain, possible): (Vec<_>, Vec<_>) = gaps.partition(AuditGap::is_certain);
+        possible.iter().for_each(|gap| eprintln!("warning: {gap}"));
+        if let Some((node, time)) = survey.complete_since(&nodes.members).filter(|(_, time)| **time > *since)
+            && failures.is_empty()
+        {
+            match certain.is_empty() && possible.is_empty() {
+                true => eprintln!(
+                    "note: the list is complete only since {time}, when the records of node {node} begin"
+                ),
+                false => eprintln!(
+                    "note: the list also lacks anything before {time}, when the records of node {node} begin"
+                ),
+            }
+        }
+        let silent = failures.iter().map(|(node, error)| {
+            format!("node {node} could not be asked, so the list has only what others have copied: {error:#}")
+        });
+        let lacks = Vec::from_iter(silent.chain(certain.iter().map(AuditGap::to_string)));
+        ensure!(lacks.is_empty(), "the list is incomplete:\n{}", lacks.join("\n"));
+        Ok(())
     }
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let AuditNodes { members, retired } =
-        args.endpoint.call(Method::GET, "/admin/audit").await?.json().await?;
+    let nodes: AuditNodes = args.endpoint.call(Method::GET, "/admin/audit").await?.json().await?;
     let client = args.endpoint.client_builder()?.read_timeout(CALL_TIMEOUT).build()?;
-    let source = |node| Source {
-        node,
-        begins: None,
-        records: VecDeque::new(),
-        next: Some("0-0".into()),
-        failure: None,
-    };
-    let mut sources = Vec::from_iter(members.into_iter().map(source));
-    stream::iter(&mut sources).for_each_concurrent(NODES_AT_ONCE, |source| source.fill(&args, &client)).await;
+    let (survey, copies, failures) = Default::default();
+    let listing = Listing { args: &args, client, survey, copies, failures };
+    let mut sources = listing.open(nodes.members.iter().map(|&node| Source::new(node, None)).collect()).await;
+    sources.extend(listing.open(listing.copies.take()).await);
     let mut out = BufWriter::new(stdout().lock());
     while let Some(oldest) = sources
         .iter_mut()
@@ -133,29 +187,8 @@ pub async fn run(args: Args) -> Result<()> {
             }
             None => {}
         }
-        oldest.fill(&args, &client).await;
+        listing.fill(oldest).await;
     }
     out.flush()?;
-    for node in retired {
-        eprintln!(
-            "warning: the list lacks the records of node {node}, which has been retired; they are in audit/ in its folder"
-        );
-    }
-    let failures = Vec::from_iter(
-        sources.iter().filter_map(|it| Some(format!("node {}: {:#}", it.node, it.failure.as_ref()?))),
-    );
-    ensure!(
-        failures.is_empty(),
-        "the list lacks the records of nodes that could not be asked:\n{}",
-        failures.join("\n")
-    );
-    if let Some(last) = sources.iter().max_by_key(|it| &it.begins).filter(|it| it.begins > args.since_text())
-        && let Some(time) = &last.begins
-    {
-        eprintln!(
-            "note: the list is complete only since {time}, when the records of node {} begin",
-            last.node
-        );
-    }
-    Ok(())
+    listing.judge(&nodes)
 }

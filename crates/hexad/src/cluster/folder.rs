@@ -111,7 +111,9 @@ impl Folder {
     /// Whether anything is in the node's folder. One that cannot be read is left for its node to complain of.
     fn has_data(&self, id: NodeId) -> bool {
         match fs::read_dir(self.data_dir(id)) {
-            Ok(entries) => entries.flatten().any(|entry| entry.file_name() != "lost+found"),
+            Ok(entries) => entries.flatten().any(|entry| {
+                ["lost+found", hexad_node::AUDIT_FOLDER].iter().all(|&name| entry.file_name() != name)
+            }),
             Err(error) => error.kind() != std::io::ErrorKind::NotFound,
         }
     }

@@ -244,6 +244,7 @@ impl Identity {
         let is_blank = names.iter().any(|name| name == shown_commit::FILE) && shown_commit::is_blank(disk)?;
         let is_harmless = |name: &str| {
             name == "lost+found"
+                || name == crate::AUDIT_FOLDER
                 || (name == shown_commit::FILE && is_blank)
                 || name.strip_suffix(".tmp") == Some(shown_commit::FILE)
                 || [FILE, COPY_FILE, super::announcement::FILE]

@@ -90,6 +90,10 @@ impl Volume for Watched<Arc<dyn Volume>> {
         self.call(Access::Read, |volume| volume.free_bytes())
     }
 
+    fn free_bytes_in(&self, folder: &Path) -> io::Result<u64> {
+        self.call(Access::Read, |volume| volume.free_bytes_in(folder))
+    }
+
     fn free_bytes_for_new_files(&self) -> io::Result<u64> {
         self.call(Access::Read, |volume| volume.free_bytes_for_new_files())
     }

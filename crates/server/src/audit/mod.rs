@@ -6,13 +6,27 @@
 //! No status says what a request did: an error may quote the data, and a write may commit after its client has gone. So
 //! every request that the guard lets in has a record of its own, and only those that it turns away may be counted.
 //!
-//! `files` makes records durable, `refusals` keeps a flood of those from filling the disk, and `listing` reads them.
+//! Records cannot be made again, so they are kept like data. `files` and `writer` make them durable as numbered `lines`, `copies`
+//! sends those to a second zone, and `expiry` removes them without trusting a date. `refusals` and `allowance` keep a flood from
+//! filling the disk. `listing` serves each `page`, and `survey` finds what the pages lack, with the help of `starts`.
 
+mod allowance;
+mod copies;
+mod expiry;
 mod files;
+mod folder;
+mod lines;
 mod listing;
+mod page;
 mod refusals;
+#[cfg(test)]
+mod simulation;
+mod starts;
+mod survey;
+mod writer;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use axum::extract::Request;
@@ -20,29 +34,42 @@ use axum::http::request::Parts;
 use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures::future::BoxFuture;
-use hexad_model::{AllowedGraphs, Error, GraphRule, Result};
-use hexad_node::Statement;
+use hexad_model::{AllowedGraphs, Error, GraphRule, Result, Role};
+use hexad_node::{Node, Statement};
 use hexad_plan::RowOrder;
-use hexad_runtime::{Env, Task, WallClock};
+use hexad_runtime::{Env, Task};
 use hexad_sparql::{Operation, Update};
 use humantime_serde::re::humantime;
 use parking_lot::Mutex;
-use ring::hmac;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::sync::RwLock;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
+use self::allowance::Allowances;
+use self::copies::Copies;
+use self::expiry::Expiry;
 use self::files::Files;
-pub use self::listing::{AuditNodes, AuditPage, answer_peers, routes};
+use self::folder::Series;
+use self::lines::Event;
+pub use self::listing::{AuditNodes, PAGE_PATH, answer_peers, routes};
+pub use self::page::AuditPage;
 use self::refusals::Refusals;
+pub use self::survey::{AuditGap, AuditSurvey};
 use crate::access::Client;
 use crate::answer::COMMIT;
+use crate::clocks::{self, Clocks};
 use crate::connections::Connection;
 use crate::{Problem, Server, workbench};
 
-/// How long an answer waits for its record.
-const SYNC_TIME_MAX: Duration = Duration::from_secs(10);
+/// How long a node that stops waits for its disk, and then for a second zone.
+const STOP_TIME_MAX: Duration = Duration::from_secs(5);
+const LAST_COPY_TIME_MAX: Duration = Duration::from_secs(1);
+/// The end of the year 9999, after which a time has no text.
+const MICROS_MAX: u64 = 253_402_300_799_999_999;
+/// About what a line takes beside its user, route and graphs.
+const RECORD_BYTES_MIN: usize = 240;
 const ROUTE_BYTES_MAX: usize = 256;
-const HASH_BYTES: usize = 16;
 /// If a request names more, its record has the client's rights.
 const GRAPHS_BYTES_MAX: usize = 16 << 10;
 /// The status of a request whose client hung up, as nginx has it.
@@ -51,7 +78,7 @@ const HUNG_UP: u16 = 499;
 /// One line of JSON.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct AuditRecord {
-    /// By the node's clock, in UTC and always equally long, so that the texts sort as the times do.
+    /// By the node's clock, or the voters' if that is wrong. It is in UTC and always equally long, so that the texts sort as the times do.
     pub time: String,
     pub node: hexad_model::NodeId,
     /// A token's name, or else an address.
@@ -69,6 +96,19 @@ pub struct AuditRecord {
     /// Set if it stands for so many refusals.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub count: Option<u64>,
+    /// The id of the key of `query`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<String>,
+    /// Its place among the lines of its file, which it gets as it is written.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub number: Option<u64>,
+}
+
+impl AuditRecord {
+    fn size_bytes(&self) -> usize {
+        let graphs_bytes: usize = self.graphs.iter().map(|it| it.len() + "\"\",".len()).sum();
+        RECORD_BYTES_MIN + self.user.len() + self.route.len() + graphs_bytes
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -77,8 +117,10 @@ enum Route {
     Quiet,
     /// An operator needs it most when a disk has failed, and it gives no data. It is answered even if it cannot be recorded.
     Operation,
-    /// It is also recorded beforehand, since a crash may come between its commit and its answer.
-    TokenChange,
+    /// It makes a token. It is also recorded beforehand, since a crash may come between its commit and its answer.
+    Grant,
+    /// As a `Grant`, but like an `Operation` it is carried out even if it cannot be recorded.
+    Revocation,
     Other,
 }
 
@@ -98,12 +140,17 @@ impl Route {
                 "/load/backup/add-revoked",
             ])
         {
-            Self::TokenChange
+            if method == Method::DELETE { Self::Revocation } else { Self::Grant }
         } else if begins(&["/admin/", "/tags", "/prefixes"]) {
             Self::Operation
         } else {
             Self::Other
         }
+    }
+
+    /// Whether it is refused while the disk fails.
+    fn needs_record(self) -> bool {
+        matches!(self, Self::Grant | Self::Other)
     }
 }
 
@@ -155,7 +202,7 @@ impl Note {
     }
 
     pub fn text(&self, text: &[u8]) {
-        self.0.facts.lock().query = self.0.files.key().map(|key| hash(key, text));
+        self.0.facts.lock().query = self.0.files.key.get().map(|key| key.hash(text));
     }
 
     /// For a failure that its protocol sends with a 200.
@@ -199,25 +246,66 @@ impl Note {
     }
 }
 
-fn hash(key: &hmac::Key, text: &[u8]) -> String {
-    hex::encode(&hmac::sign(key, text).as_ref()[..HASH_BYTES])
-}
-
 pub struct Audit {
     files: Arc<Files>,
     refusals: Arc<Refusals>,
+    allowances: Allowances,
+    copies: Arc<Copies>,
     keep: Duration,
-    clock: WallClock,
     node: hexad_model::NodeId,
-    _tasks: [Task<()>; 2],
+    /// Cancelled when the node stops, and will wait for no request any longer.
+    giving_up: CancellationToken,
+    /// Each request holds it for reading until its record has been added.
+    under_way: RwLock<()>,
+    _tasks: Vec<Task<()>>,
 }
 
 impl Audit {
-    pub fn start(env: &Env, keep: Duration) -> Self {
-        let (files, refusals) = (Arc::new(Files::default()), Arc::new(Refusals::default()));
-        let writing = env.tasks.spawn(files.clone().write(env.clone(), keep));
-        let counting = env.tasks.spawn(refusals.clone().record_counts(files.clone(), env.clock));
-        Self { files, refusals, keep, clock: env.clock, node: env.node, _tasks: [writing, counting] }
+    pub fn start(node: &Arc<Node>, clocks: &Arc<Clocks>, keep: Duration) -> Self {
+        let env = node.env();
+        let (files, refusals) = (Arc::new(Files::new(env)), Arc::new(Refusals::default()));
+        let expiry = Arc::new(Expiry::new(keep));
+        let copies = Copies::new(node, &files, &expiry);
+        starts::answer_peers(env);
+        let _tasks = vec![
+            env.tasks.spawn(files.clone().write(env.clone(), keep)),
+            env.tasks.spawn(refusals.clone().record_counts(files.clone())),
+            env.tasks.spawn(expiry.run(env.clone(), files.clone())),
+            env.tasks.spawn(copies.clone().keep_sending()),
+            env.tasks.spawn(copies.clone().keep_repairing()),
+            env.tasks.spawn(starts::tell_voters(node.clone(), files.clone())),
+            env.tasks.spawn(follow_voters(node.clone(), clocks.clone(), files.clone())),
+        ];
+        let (allowances, giving_up, under_way) =
+            (Allowances::new(keep), Default::default(), Default::default());
+        Self { files, refusals, allowances, copies, keep, node: env.node, giving_up, under_way, _tasks }
+    }
+
+    /// For a node that is about to serve without an audit. If it has had one, the list must not pass over that time.
+    pub async fn note_absence(env: &Env) -> Result<()> {
+        let disk = env.disk.clone();
+        if env.tasks.blocking(move || Series::Own.list(&disk)).await?.is_empty() {
+            return Ok(());
+        }
+        let files = Arc::new(Files::new(env));
+        files.mark(Event::Off);
+        let _writing = env.tasks.spawn(files.clone().write(env.clone(), Duration::MAX));
+        files.flush().await
+    }
+
+    /// Ends the requests that are still under way, and writes all that is only in memory.
+    pub async fn stop(&self) {
+        self.giving_up.cancel();
+        let stop = async {
+            let _all_recorded = self.under_way.write().await;
+            self.refusals.flush(&self.files);
+            self.files.mark(Event::Stop);
+            self.files.flush().await
+        };
+        if !matches!(timeout(STOP_TIME_MAX, stop).await, Ok(Ok(()))) {
+            tracing::error!("the last records of the audit could not be written");
+        }
+        let _ = timeout(LAST_COPY_TIME_MAX, self.copies.send_new_lines()).await;
     }
 
     /// Has `handle` answer the request, and gives the response only once its record is on disk.
@@ -226,6 +314,11 @@ impl Audit {
         mut request: Request,
         handle: impl FnOnce(Request) -> BoxFuture<'a, Response>,
     ) -> Response {
+        let _under_way = self.under_way.read().await;
+        let stopping = || Error::Unavailable("it is stopping".into());
+        if self.giving_up.is_cancelled() {
+            return unrecorded(&stopping(), true);
+        }
         let (method, path) = (request.method(), request.uri().path());
         let route = Route::of(method, path);
         let address =
@@ -239,33 +332,40 @@ impl Audit {
             ..AuditRecord::default()
         };
         let is_safe = method.is_safe();
-        // So a write is refused before it changes anything.
-        if matches!(route, Route::Other | Route::TokenChange)
-            && let Err(error) = self.files.check().await
-        {
-            return unrecorded(&error, true);
-        }
         let note = Note(Arc::new(Noted { files: self.files.clone(), facts: Mutex::default() }));
         request.extensions_mut().insert(note.clone());
-        let mut open = Open { audit: self, route, note, record: Some(record), number: self.files.expect() };
-        if route == Route::TokenChange {
-            request.extensions_mut().insert(Announcement(
-                self.files.clone(),
-                self.clock,
-                open.record.clone().unwrap_or_default(),
-            ));
+        if matches!(route, Route::Grant | Route::Revocation) {
+            request.extensions_mut().insert(Announcement(self.files.clone(), route, record.clone()));
         }
+        let mut open = Open { audit: self, route, note, record: Some(record), number: self.files.expect() };
 
-        let response = handle(request).await;
+        let answer = async {
+            // So a write is refused before it changes anything.
+            match if route.needs_record() { self.files.check().await } else { Ok(()) } {
+                Ok(()) => handle(request).await,
+                Err(error) => unrecorded(&error, true),
+            }
+        };
+        let response = self.giving_up.run_until_cancelled(answer).await;
+        let response = response.unwrap_or_else(|| unrecorded(&stopping(), is_safe));
         let commit = response.headers().get(COMMIT).and_then(|it| it.to_str().ok()?.parse().ok());
         let Some(synced) = open.close(response.status().as_u16(), commit) else { return response };
-        let (outcome, facts) = (wait(synced).await, open.note.0.facts.lock());
+        let (outcome, facts) = (self.files.wait(synced).await, open.note.0.facts.lock());
         match outcome {
-            Err(error) if matches!(route, Route::Other | Route::TokenChange) && facts.readable.is_some() => {
+            Err(error) if route.needs_record() && facts.readable.is_some() => {
                 unrecorded(&error, is_safe || facts.only_reads)
             }
             _ => response,
         }
+    }
+
+    /// Fails if the client has used up its allowance. An administrator must always get through to a route of the `role` that
+    /// is only its own. With a token it has no allowance at all, since it could as well fill the disk with data.
+    pub fn check_allowance(&self, client: &Client, role: Role) -> Result<()> {
+        if role == Role::Admin || (client.token_sha256.is_some() && client.require(Role::Admin).is_ok()) {
+            return Ok(());
+        }
+        self.allowances.check(&client.name, self.files.free_bytes.load(Relaxed))
     }
 
     /// Whether the last records could not be written.
@@ -274,13 +374,25 @@ impl Audit {
     }
 }
 
+async fn follow_voters(node: Arc<Node>, clocks: Arc<Clocks>, files: Arc<Files>) {
+    loop {
+        let agreed = clocks.consensus(&node).await;
+        *files.agreed.lock() = agreed;
+        sleep(clocks::ASK_INTERVAL / 4).await;
+    }
+}
+
 fn time_text(time: SystemTime) -> String {
     humantime::format_rfc3339_micros(time).to_string()
 }
 
-async fn wait(synced: files::Synced) -> Result<()> {
-    let late = |_| Err(Error::Disk("the disk does not answer".into()));
-    timeout(SYNC_TIME_MAX, synced.wait()).await.map_or_else(late, Clone::clone)
+/// Since 1970.
+fn micros(time: SystemTime) -> u64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as u64
+}
+
+fn text_of_micros(micros: u64) -> String {
+    time_text(SystemTime::UNIX_EPOCH + Duration::from_micros(micros.min(MICROS_MAX)))
 }
 
 fn unrecorded(error: &Error, has_changed_nothing: bool) -> Response {
@@ -296,16 +408,19 @@ fn unrecorded(error: &Error, has_changed_nothing: bool) -> Response {
 
 /// The record that a change of a token gets once its client has been let in, and before it is carried out.
 #[derive(Clone)]
-pub struct Announcement(Arc<Files>, WallClock, AuditRecord);
+pub struct Announcement(Arc<Files>, Route, AuditRecord);
 
 impl Announcement {
     pub async fn make(head: &Parts) -> Result<(), Problem> {
-        let Some(Self(files, clock, record)) = head.extensions.get() else { return Ok(()) };
+        let Some(Self(files, route, record)) = head.extensions.get() else { return Ok(()) };
         let (user, status) = (Client::of(head).name.clone(), StatusCode::PROCESSING.as_u16());
-        let refuse = |error| {
-            Error::Unavailable(format!("this node cannot write its audit: {error}; try another node"))
-        };
-        Ok(wait(files.add(AuditRecord { user, status, ..record.clone() }, *clock)).await.map_err(refuse)?)
+        match files.wait(files.add(AuditRecord { user, status, ..record.clone() })).await {
+            Err(error) if route.needs_record() => Err(Error::Unavailable(format!(
+                "this node cannot write its audit: {error}; try another node"
+            ))
+            .into()),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -322,7 +437,7 @@ struct Open<'a> {
 impl Open<'_> {
     /// `None` if it gets no record of its own.
     fn close(&mut self, status: u16, commit: Option<u64>) -> Option<files::Synced> {
-        let (record, Audit { files, refusals, clock, .. }) = (self.record.take()?, self.audit);
+        let (record, Audit { files, refusals, allowances, .. }) = (self.record.take()?, self.audit);
         files.expect_no_more(self.number);
         let mut facts = self.note.0.facts.lock();
         let status = facts.status.map_or(status, |it| it.as_u16());
@@ -337,13 +452,14 @@ impl Open<'_> {
             (Some(readable), None) if self.route == Route::Other => texts(readable),
             _ => Vec::new(),
         };
-        let user = facts.user.take().unwrap_or(record.user);
-        let record = AuditRecord { user, status, commit, graphs, query: facts.query.take(), ..record };
-        let may_be_counted = facts.readable.is_none() || self.route == Route::Quiet;
-        if may_be_counted && !refusals.admit(&record, facts.has_token, files.is_short_of_room()) {
-            return None;
+        let (user, query) = (facts.user.take().unwrap_or(record.user), facts.query.take());
+        let key = query.as_ref().and(files.key.get()).map(|key| key.id.clone());
+        let record = AuditRecord { user, status, commit, graphs, query, key, ..record };
+        if facts.readable.is_none() || self.route == Route::Quiet {
+            return refusals.admit(&record, facts.has_token, files.has_room()).then(|| files.add(record));
         }
-        Some(files.add(record, *clock))
+        allowances.charge(&record.user, record.size_bytes());
+        if self.route.needs_record() { Some(files.add(record)) } else { files.add_if_room(record) }
     }
 }
 

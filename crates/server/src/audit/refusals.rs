@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hexad_runtime::WallClock;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -31,10 +30,10 @@ struct State {
 
 impl Refusals {
     /// Whether it may have a record of its own. Otherwise it has been counted.
-    pub fn admit(&self, record: &AuditRecord, has_token: bool, is_short_of_room: bool) -> bool {
+    pub fn admit(&self, record: &AuditRecord, has_token: bool, has_room: bool) -> bool {
         let (mut state, now) = (self.0.lock(), Instant::now());
         let rested_at = state.rested_at[usize::from(has_token)].get_or_insert(now);
-        if !is_short_of_room && *rested_at < now + GAP * BURST {
+        if has_room && *rested_at < now + GAP * BURST {
             *rested_at = now.max(*rested_at) + GAP;
             return true;
         }
@@ -56,17 +55,17 @@ impl Refusals {
         false
     }
 
-    pub fn flush(&self, files: &Files, clock: WallClock) {
+    pub fn flush(&self, files: &Files) {
         let counts = std::mem::take(&mut self.0.lock().counts);
-        counts.into_values().for_each(|record| drop(files.add(record, clock)));
+        counts.into_values().for_each(|record| drop(files.add(record)));
     }
 
     /// The room that was set aside is for the answers, so the counts wait until there is more.
-    pub async fn record_counts(self: Arc<Self>, files: Arc<Files>, clock: WallClock) {
+    pub async fn record_counts(self: Arc<Self>, files: Arc<Files>) {
         loop {
             sleep(COUNTING_TIME).await;
-            if !files.is_short_of_room() && !files.is_failing() {
-                self.flush(&files, clock);
+            if files.has_room() {
+                self.flush(&files);
             }
         }
     }
