@@ -106,7 +106,7 @@ impl Ending {
 }
 
 /// Whether `epoch` can be of the same process and the same state as the `known` one, which then says all that both do.
-fn merge_epoch(known: &mut u64, epoch: u64) -> bool {
+pub(crate) fn merge_epoch(known: &mut u64, epoch: u64) -> bool {
     let (less, more) = (epoch.min(*known), epoch.max(*known));
     *known = more;
     less == more || less == more & !STATE_EPOCH_BITS

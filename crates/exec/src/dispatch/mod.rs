@@ -9,7 +9,7 @@ mod anchor;
 pub(crate) mod census;
 mod direct;
 mod dispatcher;
-mod ending;
+pub(crate) mod ending;
 mod layout;
 mod race;
 mod relation;

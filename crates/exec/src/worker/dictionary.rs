@@ -24,17 +24,22 @@ pub(super) async fn intern(worker: Arc<Worker>, request: Intern) -> Result<WithE
             return Err(worker.cannot("a purge has erased terms since the query began"));
         }
         let bands = worker.host.bands().at(request.target.commit);
-        Ok((snapshot.ids_of(&request.terms, &bands)?, snapshot.applied(), bands))
+        let stored = snapshot.ids_of(&request.terms, &bands)?;
+        let were_stored = !stored.contains(&None)
+            && snapshot.known_by(stored.iter().flatten().copied()) <= request.target.commit;
+        Ok((stored, were_stored, snapshot.applied(), bands))
     };
     let _tidy = Tidy { worker: worker.clone(), attempt: request.target.attempt };
     let state = worker.state(request.target.attempt)?;
     let _alone = state.interning.lock().await;
     let Target { attempt, shard, commit, .. } = request.target;
     let snapshot = worker.catch_up(attempt, worker.host.dictionary(shard, commit)).await?;
-    let (stored, known_by, bands) = read(&snapshot).map_err(|error| worker.blame_disk(shard, error))?;
+    let (stored, were_stored, known_by, bands) =
+        read(&snapshot).map_err(|error| worker.blame_disk(shard, error))?;
     drop(snapshot);
-    // Stored terms leave nothing behind, so this node needs no word of the end.
-    if stored.contains(&None) {
+    // Terms that the snapshot has leave nothing behind, so this node needs no word of the end. A newer one may have had a
+    // temporary id in a state that has since been dropped, which only the epoch of this state can show.
+    if !were_stored {
         state.make_lasting();
     }
     let (spill_bytes_min, mut ids) =
@@ -169,11 +174,17 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_term_that_is_written_while_two_tasks_compute_it_has_one_id() {
-        sim::run(0, async |world| {
-            let env = world.start(1);
-            let store = Arc::new(ShardStore::open(&env, "shard", SHARD, &Cache::new(&env.memory)).unwrap());
+    /// An attempt at commit 0, on an empty store.
+    struct Case {
+        worker: Arc<Worker>,
+        store: Arc<ShardStore>,
+        target: Target,
+        terms: TermList,
+    }
+
+    impl Case {
+        fn new(env: &hexad_runtime::Env) -> Self {
+            let store = Arc::new(ShardStore::open(env, "shard", SHARD, &Cache::new(&env.memory)).unwrap());
             let limits = Limits {
                 operator_bytes: 0,
                 batch_rows: 1,
@@ -183,26 +194,52 @@ mod tests {
                 long_tasks: 1,
             };
             let host = SlowOnce { store: store.clone(), was_read: false.into() };
-            let scheduler = Scheduler::new(&env);
+            let scheduler = Scheduler::new(env);
             let worker =
-                Worker::start(&env, &scheduler, &Peers::start(&env, &scheduler), host, limits).unwrap();
+                Worker::start(env, &scheduler, &Peers::start(env, &scheduler), host, limits).unwrap();
             let priority = Job::for_query(Class::default(), Instant::now(), Instant::now(), 1).priority();
+            let target =
+                Target { attempt: worker.begin(None, Box::new(drop)), shard: SHARD, commit: 0, priority };
+            Self { worker, store, target, terms: [Term::iri("urn:new").as_ref()].into_iter().collect() }
+        }
 
-            let (term, target) = (
-                Term::iri("urn:new"),
-                Target { attempt: worker.begin(None, Box::new(drop)), shard: SHARD, commit: 0, priority },
-            );
-            let terms: TermList = [term.as_ref()].into_iter().collect();
-            let compute =
-                async || intern(worker.clone(), Intern { target, terms: terms.clone() }).await.unwrap().0.ids;
-            let (first, second) = futures::join!(compute(), async {
-                let term_ids = vec![Id::stored(term.as_ref().kind(), term.as_ref().hashed_bucket(), 0)];
-                store
-                    .apply(1, &ShardChanges { term_ids, terms: terms.clone(), ..Default::default() })
-                    .unwrap();
-                compute().await
+        /// The term's id, and the reply's epoch.
+        async fn compute(&self) -> (Id, u64) {
+            let request = Intern { target: self.target, terms: self.terms.clone() };
+            let (interned, epoch) = intern(self.worker.clone(), request).await.unwrap();
+            (interned.ids[0], epoch.unwrap())
+        }
+
+        fn write(&self) {
+            let term_ids =
+                self.terms.iter().map(|term| Id::stored(term.kind(), term.hashed_bucket(), 0)).collect();
+            self.store
+                .apply(1, &ShardChanges { term_ids, terms: self.terms.clone(), ..Default::default() })
+                .unwrap();
+        }
+    }
+
+    #[test]
+    fn a_term_that_is_written_while_two_tasks_compute_it_has_one_id() {
+        sim::run(0, async |world| {
+            let case = Case::new(&world.start(1));
+            let (first, second) = futures::join!(case.compute(), async {
+                case.write();
+                case.compute().await
             });
-            assert_eq!(first, second);
+            assert_eq!(first.0, second.0);
+        });
+    }
+
+    #[test]
+    fn a_node_that_has_forgotten_an_attempt_gives_no_second_id_unnoticed() {
+        sim::run(0, async |world| {
+            let case = Case::new(&world.start(1));
+            let (first, mut epoch) = case.compute().await;
+            case.worker.forget(case.target.attempt, false);
+            case.write();
+            let (second, later_epoch) = case.compute().await;
+            assert!(first == second || !crate::dispatch::ending::merge_epoch(&mut epoch, later_epoch));
         });
     }
 }
