@@ -44,6 +44,7 @@ const checks = {
     await write(page, "SELECT (COUNT(*) AS ?n) { ?a ?p ?x . ?b ?p ?y FILTER(STRLEN(CONCAT(STR(?x), STR(?y))) = 3) }");
     await page.click("#analyze");
     await outcome(page, "stages so far");
+    assert.doesNotMatch(await page.innerText(`${TAB} .yasr_results`), /NaN|undefined/);
     const repeat = page.waitForRequest(/timeout=600/);
     await page.getByText("Run it for up to 10 minutes").click();
     await repeat;
@@ -154,9 +155,9 @@ const checks = {
     await page.click(`${TAB} .yasqe_share`);
     const link = await page.inputValue(".yasqe_sharePopup input");
     assert.doesNotMatch(link, /loss/);
-    for (const expected of ["?allow-loss=true", ""]) {
+    for (const [expected, shown] of [["?allow-loss=true", /Committed/], [undefined, /was not sent/], ["", /Committed/]]) {
       await page.click(`${TAB} .yasqe_queryButton`);
-      await outcome(page, /Committed/);
+      await outcome(page, shown);
       assert.equal(sent.pop(), expected);
       await page.waitForTimeout(600);
     }
@@ -306,6 +307,90 @@ const checks = {
     await run(other, "DELETE WHERE { ?s a <urn:w:Sibling> }");
     await outcome(other, "may only insert");
     await send({ update: `${prefixes} DELETE DATA { ${axioms} }` });
+  },
+
+  async theToolbarShowsWhatIsSentHoweverATabIsOpened(page) {
+    const menu = async (item) => (await page.click(".tab.active", { button: "right" }), page.getByText(item, { exact: true }).click());
+    const shown = async () => [
+      (await page.isChecked("#all-graphs")) && "union-default-graph=true",
+      (await page.isChecked("#any-order")) && "order=any",
+      (await page.inputValue("#infer")) && `infer=${await page.inputValue("#infer")}`,
+    ].filter(Boolean).join("&");
+    const assertSent = async (expected, way) => {
+      assert.equal(await shown(), expected, way);
+      const request = page.waitForRequest((it) => it.url().includes("explain=plan"));
+      await page.click("#plan");
+      assert.equal(new URL((await request).url()).search.replace(/^\?explain=plan&?/, ""), expected, way);
+    };
+    const OWN = "union-default-graph=true&order=any&infer=true";
+    await write(page, TWINS);
+    await page.check("#all-graphs");
+    await page.check("#any-order");
+    await page.selectOption("#infer", "true");
+    for (const [way, open, expected] of [
+      ["plus", () => page.click(".addTab"), "union-default-graph=true"],
+      ["link", () => page.goto(`${url}/#query=ASK{}&all-graphs=false&infer=relations`), "infer=relations"],
+      ["example", () => page.selectOption("#examples", { index: 2 }), "union-default-graph=true"],
+      ["copy", () => menu("Copy Tab"), OWN],
+      ["undo", async () => (await menu("Copy Tab"), await menu("Close Tab"), menu("Undo close Tab")), OWN],
+    ]) {
+      await open();
+      await page.locator(".tab.active:not(:first-child)").waitFor();
+      await assertSent(expected, way);
+      await page.uncheck("#any-order");
+      await page.selectOption("#infer", "");
+      await assertSent(expected.startsWith("union") ? "union-default-graph=true" : "", way);
+      await menu("Close Tab");
+      await assertSent(OWN, `after ${way}`);
+    }
+  },
+
+  async aLossIsNotAllowedForAnotherTab(page) {
+    await write(page, insertTube("meant"));
+    await page.check("#allow-loss");
+    await page.goto(`${url}/#${new URLSearchParams({ query: insertTube("linked") })}`);
+    await see(page, `${TAB} .CodeMirror`, "linked");
+    assert((await page.isVisible("#allow-loss")) && !(await page.isChecked("#allow-loss")));
+  },
+
+  async anUpdateIsSentAgainOnlyAfterAQuestion(page) {
+    for (const [expected, count] of [[/Committed/, 1], [/was not sent/, 1], [/Committed/, 2], [/was not sent/, 2]]) {
+      await run(page, insertTube("twice"));
+      await outcome(page, expected);
+      assert.equal(await tubes("twice"), count);
+      await page.waitForTimeout(600);
+    }
+  },
+
+  async anOntologyInANamedGraphCanBeChosen(page, open) {
+    await send({ update: "INSERT DATA { GRAPH <urn:w:ontology> { <urn:w:Twin> rdfs:subClassOf <urn:w:Relative> } }" });
+    await page.check("#all-graphs");
+    await page.selectOption("#infer", "true");
+    await run(page, TWINS.replace("Twin", "Relative"));
+    await outcome(page, /urn:w:ontology.*box beside/s);
+    await page.fill("#axioms", "<urn:w:ontology>");
+    await page.click(`${TAB} .yasqe_share`);
+    const other = await open(await page.inputValue(".yasqe_sharePopup input"));
+    await other.click(`${TAB} .yasqe_queryButton`);
+    await outcome(other, "n=1");
+    await send({ update: "DROP GRAPH <urn:w:ontology>" });
+  },
+
+  async aQueryOfTheDefaultGraphSaysThatThereAreOthers(page) {
+    await page.waitForLoadState("networkidle");
+    await run(page, TWINS);
+    await outcome(page, "n=0");
+    await see(page, `${TAB} .warning`, "also has named graphs");
+  },
+
+  async aDownloadHasTheTimeOfItsRun(page) {
+    await page.route(/sparql\?$/, (route) => route.fulfill({ status: 504, json: { status: 504, detail: "Late." } }));
+    await run(page, "SELECT ('slow' AS ?a) {}");
+    await page.getByText("Run it for up to 10 minutes").click();
+    await see(page, `${TAB} td`, "slow");
+    const download = page.waitForEvent("download");
+    await page.click(`${TAB} .yasr_downloadIcon`);
+    await download;
   },
 
   async anOutageDecidesNothingAboutTheGraphs(page) {

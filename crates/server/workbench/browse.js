@@ -76,7 +76,8 @@ export function drawData(signal) {
   return element("div", {}, element("div", { className: "columns" },
     section("Graphs", listing(byGraph("GRAPH ?term { ?s ?p ?o }"), ["Graph", "Triples"], defaultGraph)),
     section("Classes", classes),
-    section("Predicates", listing(byGraph("?s ?term ?o"), ["Predicate", "Triples"]))),
+    section("Predicates", listing(byGraph("?s ?term ?o"), ["Predicate", "Triples"])
+      .then((list) => [remark("A triple counts here once for each graph that has it."), list]))),
     section("What each class has", schema(signal)));
 }
 

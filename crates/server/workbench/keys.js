@@ -81,7 +81,7 @@ export function isOvertaken(commit, sentAtMs) {
 export class SentUpdates {
   /** @type {Map<string, Sending>} */
   #inDoubt = new Map();
-  /** The keys whose commit it has shown. @type {Set<string>} */
+  /** The keys of the repeats after which it has said that another run applies the update anew. @type {Set<string>} */
   #told = new Set();
   /** @type {{ name: string, atMs: number, sending: Sending, allowsLoss: boolean } | undefined} */
   #last;
@@ -117,8 +117,8 @@ export class SentUpdates {
     /** Without a commit, it was refused. @param {string} [commit] */
     const settle = (commit) => {
       this.#inDoubt.delete(name);
-      if (commit) this.#told.add(sending.key);
-      else this.#last = undefined;
+      if (!commit) this.#last = undefined;
+      else if (doubtful) this.#told.add(sending.key);
       if (readNote(name)?.key !== sending.key) return;
       if (commit) writeNote(name, { ...sending, commit, answeredAtMs: Date.now() });
       else localStorage.removeItem(name);

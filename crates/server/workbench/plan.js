@@ -41,12 +41,12 @@ function drawAnalysis(analysis, step) {
   const { totals, stages = [], time_ms, unfinished } = analysis;
   const figure = (value, label) => element("div", {}, element("b", {}, value), span("faint", label));
   const measure = (stage, field, write) =>
-    [write(stage[field]), bar(stage[field], Math.max(...stages.map((other) => other[field])))];
+    stage[field] == null ? "unfinished" : [write(stage[field]), bar(stage[field], Math.max(...stages.map((other) => other[field] ?? 0)))];
   const row = (stage, index) => [
     [element("b", {}, index + 1), element("div", { className: "faint" }, `on ${stage.tasks}`)],
     stage.steps.map(step),
     [measure(stage, "actual_rows", count), span("faint", `expected ${count(stage.estimated_rows)}`)],
-    [measure(stage, "bytes_shipped", bytes), span("faint", `${count(stage.messages)} messages`)],
+    [measure(stage, "bytes_shipped", bytes), stage.messages == null ? null : span("faint", `${count(stage.messages)} messages`)],
     measure(stage, "time_ms", milliseconds),
   ];
   return element("div", {},

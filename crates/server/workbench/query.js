@@ -9,7 +9,9 @@ import { earlierOutcome, isOvertaken, noteCommit, SentUpdates } from "./keys.js"
 import { showLongAnswers } from "./long-answer.js";
 import { byId, count, currentToken, element, sparql } from "./page.js";
 import { PlanView } from "./plan.js";
-import { inferenceOf, readsAllGraphs, settingsOf, settledParameters, showSettings, takeAllowLoss } from "./settings.js";
+import {
+  followTabs, inferenceOf, missesNamedGraphs, readsAllGraphs, settingsOf, settledParameters, showSettings, takeAllowLoss,
+} from "./settings.js";
 import { curlCommand, shareableLink } from "./sharing.js";
 import { filterByNames, keepSortAndFilter, measureWhenShown, sortByValue } from "./table.js";
 import { declared, examples, storedPrefixes } from "./vocabulary.js";
@@ -19,6 +21,8 @@ const LONG_SECONDS = 600;
 const OVERTAKEN =
   "This run changed nothing: it repeated one that had been applied already.\n" +
   "You have run other updates since, which may have undone it. Run it again to apply it anew.";
+const DEFAULT_GRAPH_ONLY = "The store also has named graphs. Tick “All graphs” to be sure that a query reads them.";
+const NAMES_GRAPHS = /\b(GRAPH|FROM)\b/i;
 /** YASGUI's own test fails at the first thing that its grammar does not know. */
 const UPDATE = /^(?:\s|#.*$|(?:BASE|PREFIX(?:\s|#.*$)*[^\s#:]*:)(?:\s|#.*$)*<[^>]*>)*(?:INSERT|DELETE|WITH|LOAD|CLEAR|CREATE|DROP|COPY|MOVE|ADD)/imy;
 /** The data frames that a table can be downloaded as. */
@@ -72,12 +76,13 @@ const yasgui = new Yasgui(byId("yasgui"), {
   yasqe: { value: examples()[0][1], resizeable: false },
   yasr: { prefixes: declared },
 });
+followTabs(() => yasgui.getTab());
 keepDrafts(yasgui, (isKept) => (byId("unsaved").hidden = isKept), showBoxes);
 Object.getPrototypeOf(yasgui.getTab()).getShareableLink = shareableLink;
 queueMicrotask(showTab);
 
-// YASGUI says so before it has made the tab the current one.
-yasgui.on("tabSelect", () => queueMicrotask(showTab));
+// YASGUI says so before it has made the tab the current one, and does not call a new tab selected.
+for (const event of ["tabAdd", "tabSelect"]) yasgui.on(event, () => queueMicrotask(showTab));
 yasgui.on("tabClose", (_, tab) => {
   if (stateOf(tab).request?.kind === "query") tab.getYasqe().abortQuery();
   forgetAnswer(tab.getYasr());
@@ -112,7 +117,7 @@ export function openTab(name, value, asked = {}) {
   const textOf = (tab) => tab.getYasqe()?.getValue() ?? tab.getPersistedJson().yasqe.value;
   const fits = (settings) =>
     (asked.allGraphs === undefined || asked.allGraphs === readsAllGraphs(settings)) && settings.anyOrder === Boolean(asked.anyOrder) &&
-    settings.infer === (asked.infer ?? "");
+    settings.infer === (asked.infer ?? "") && settings.axioms === (asked.axioms ?? "");
   const same = yasgui.persistentConfig.getTabs().find((id) => textOf(yasgui.getTab(id)) === value && fits(settingsOf(yasgui.getTab(id))));
   if (same) yasgui.selectTabId(same);
   else {
@@ -164,7 +169,7 @@ function showTab() {
 
 function showBoxes() {
   const tab = yasgui.getTab();
-  if (tab) showSettings(tab, tab.getYasqe().getQueryMode() === "update");
+  if (tab) showSettings(tab.getYasqe().getQueryMode() === "update");
 }
 
 const sentText = (yasqe) => yasqe.getValue().replace(/^\uFEFF/, "");
@@ -203,6 +208,7 @@ async function run(parameters, timeout) {
   if (outcome.data?.results) yasr.results.json = outcome.data;
   if (outcome.long) yasr.rootEl.prepend(...warnings(outcome.long));
   if (outcome.warning) yasr.rootEl.prepend(element("p", { className: "warning" }, `Note that ${outcome.warning}.`));
+  if (outcome.hint) yasr.rootEl.prepend(element("p", { className: "warning" }, outcome.hint));
   if (outcome.isLate && request.kind === "query" && !timeout) {
     const again = element("button", { onclick: () => run(parameters, LONG_SECONDS) }, `Run it for up to ${LONG_SECONDS / 60} minutes`);
     yasr.rootEl.prepend(element("p", { className: "warning" }, "The query ran out of time. ", again));
@@ -245,12 +251,14 @@ const notice = (data) => ({ contentType: "text/plain", data });
 async function sendQuery(request) {
   const { text, parameters, timeout, signal } = request;
   const stopped = new Promise((resolve) => signal.addEventListener("abort", () => resolve("")));
-  const settled = (request.settled = await Promise.race([settledParameters(request.settings), stopped]));
+  const chosen = await Promise.race([settledParameters(request.settings), stopped]);
+  request.settled = [chosen, timeout && `timeout=${timeout}`].filter(Boolean).join("&");
   const accept = parameters ? "application/json" : "application/sparql-results+json, application/n-triples";
   try {
-    const response = await sparql(text, { accept, parameters: [parameters, settled, timeout && `timeout=${timeout}`].filter(Boolean).join("&"), signal });
+    const response = await sparql(text, { accept, parameters: [parameters, request.settled].filter(Boolean).join("&"), signal });
     const answer = parameters ? { contentType: accept, data: await response.json() } : await readAnswer(response);
-    return { commit: response.headers.get("Hexad-Commit"), warning: response.headers.get("Hexad-Warning"), ...answer };
+    const hint = missesNamedGraphs(request.settings) && !NAMES_GRAPHS.test(text) && DEFAULT_GRAPH_ONLY;
+    return { commit: response.headers.get("Hexad-Commit"), warning: response.headers.get("Hexad-Warning"), hint, ...answer };
   } catch (problem) {
     if (signal.aborted) return notice("Stopped.");
     throw problem;
@@ -262,7 +270,7 @@ async function sendUpdate({ text, parameters, signal, settings, wantsLoss }, upd
   if (parameters) return notice("Only a query can be planned or analyzed. The update was not sent.");
   const token = currentToken();
   const { warning, key, sentAtMs, isRepeat, wasInDoubt, isSameRequest, allowsLoss, doubt, settle } =
-    updates.begin(text, token, wantsLoss, settings.infer);
+    updates.begin(text, token, wantsLoss, inferenceOf(settings));
   if (warning) return notice(`The update was not sent. ${warning}`);
   try {
     const options = [allowsLoss && "allow-loss=true", inferenceOf(settings)].filter(Boolean).join("&");
@@ -275,7 +283,7 @@ async function sendUpdate({ text, parameters, signal, settings, wantsLoss }, upd
     noteCommit(commit);
     const remark = isRepeat ? "\nThis run repeated an earlier one, so the update was applied only once. Another run would apply it again." : "";
     const scope = readsAllGraphs(settings) ? "\n“All graphs” is for queries: where an update names no graph, it means the default graph alone." : "";
-    return { commit, ...notice(`Committed.${remark}${scope}`) };
+    return { commit, warning: headers.get("Hexad-Warning"), ...notice(`Committed.${remark}${scope}`) };
   } catch (problem) {
     if (signal.aborted) return notice(`Stopped.\n${doubt}`);
     const isRefusal = problem.status < 500 && problem.status !== 429;
@@ -292,6 +300,7 @@ async function sendUpdate({ text, parameters, signal, settings, wantsLoss }, upd
 function failure(yasqe, { status, title, message, line, column, stages }) {
   const isLate = status === 504;
   if (stages?.length) return { isLate, contentType: "application/json", data: { unfinished: message, stages } };
+  if (status === 400 && /`axioms`|there are axioms in/.test(message)) message += "\nType the ontology's graphs into the box beside “Infer”.";
   if (line) {
     yasqe.getDoc().setCursor({ line: line - 1, ch: column - 1 });
     yasqe.focus();
