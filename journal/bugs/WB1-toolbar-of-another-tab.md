@@ -13,4 +13,4 @@
 
 **Cost.** One more short query when the page opens, and one more click to repeat an update.
 
-**Tests.** Six checks in `tests/clients/workbench_answers.cjs`, from `theToolbarShowsWhatIsSentHoweverATabIsOpened` on. The check of *Allow loss* now expects the question before its second run.
+**Tests.** Six checks in `tests/clients/workbench_answers.cjs`, from `theToolbarShowsWhatIsSentHoweverATabIsOpened` on. Two older checks, of *Allow loss* and of a held key, now expect the question before a second run.

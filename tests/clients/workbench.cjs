@@ -117,7 +117,7 @@ async function main(url, screenshots) {
   await page.click(".tabPanel.active .yasr_downloadIcon");
   assert.match(await warning, /Nothing was downloaded/);
 
-  // However Run is pressed twice, an update is applied once. A later run applies it again.
+  // However Run is pressed twice, an update is applied once. A later run asks, and the next applies it again.
   const tubes = async (name) => Number((await asCsv(`SELECT (COUNT(*) AS ?n) { <urn:${name}> <urn:tube> ?o }`)).split("\n")[1]);
   const insertTube = (name) => write(`INSERT DATA { <urn:${name}> <urn:tube> [] }`);
   const press = () => page.keyboard.press("Control+Enter");
@@ -136,6 +136,8 @@ async function main(url, screenshots) {
     await committed();
     assert.equal(await tubes(name), 1, name);
   }
+  await start();
+  await shown(".yasr_results", "was not sent");
   await start();
   await committed();
   assert.equal(await tubes("heldKey"), 2);

@@ -128,6 +128,9 @@ functions! {
     FirstFit,
     /// As `SpellingScore`, for the best of those names.
     BestScore,
+    /// As `FirstFit` and `BestScore`, where each name may be spelt in its own way. They came with format 18.
+    FirstMixedFit,
+    BestMixedScore,
 }
 
 /// What the parser calls the functions of a search. No query can, since these are not IRIs.
@@ -209,8 +212,8 @@ impl Expr {
                 (_, Some(name)) if let Some((function, expected)) = Math::named(name) => {
                     (Function::Math(function), expected)
                 }
-                _ if name.as_str() == FIRST_FIT => (Function::FirstFit, 2),
-                _ if name.as_str() == BEST_SCORE => (Function::BestScore, 3),
+                _ if name.as_str() == FIRST_FIT => (Function::FirstMixedFit, 2),
+                _ if name.as_str() == BEST_SCORE => (Function::BestMixedScore, 3),
                 _ if name.as_str() == HAS_WORDS => (Function::HasWordsAndRuns, 2),
                 _ if name.as_str() == WORDS_SCORE => (Function::SpellingScore, 3),
                 // Treating it as an error in each row would give an empty answer and no hint of the reason.
@@ -365,7 +368,7 @@ impl Expr {
         let is_plain =
             |query: &str| hexad_text::Names::parse(query).is_ok_and(|names| names.plain().is_some());
         let has = |expr: &Self| match expr {
-            Self::Call(Function::FirstFit, arguments) => {
+            Self::Call(Function::FirstMixedFit, arguments) => {
                 matches!(&arguments[1], Self::Constant(it) if matches!(it.as_ref().parts(), TermParts::Simple(query) if !is_plain(query)))
             }
             _ => false,
@@ -376,6 +379,13 @@ impl Expr {
     /// The nearest expression that every node of a cluster in this format knows.
     #[must_use]
     pub fn in_format(mut self, format: Format) -> Self {
+        if format < Format::V18 {
+            self.edit(|expr| match expr {
+                Self::Call(function @ Function::FirstMixedFit, _) => *function = Function::FirstFit,
+                Self::Call(function @ Function::BestMixedScore, _) => *function = Function::BestScore,
+                _ => {}
+            });
+        }
         if format < Format::V17 {
             self.edit(|expr| match expr {
                 Self::Call(function @ (Function::SpellingScore | Function::BestScore), arguments) => {

@@ -3,7 +3,10 @@
 //! Each alternative has words that an index can find. So a query becomes one search for each, and [`Names::first_fit`] gives
 //! every text to only one of those.
 
-use crate::search::{SearchError, TEXT_BYTES_MAX};
+mod mixed;
+
+use self::mixed::Mixed;
+use crate::search::{SearchError, TEXT_BYTES_MAX, is_katakana};
 use crate::{SCORE_DIGITS, Search, Spelling, Words, plain_words};
 
 const ALTERNATIVES_MAX: usize = 64;
@@ -21,7 +24,10 @@ const GREEK: [(&str, &str); 9] = [
     ("lambda", "λ"),
 ];
 
-pub struct Names(Vec<Alternative>);
+const RESPELLINGS: [Respelling; 3] = [split_number, join_number, swap_greek];
+
+/// The alternatives in which all names are spelt in one way, and then the others.
+pub struct Names(Vec<Alternative>, Vec<Mixed>);
 
 struct Alternative {
     /// In Lucene's syntax, without quotes.
@@ -34,8 +40,12 @@ struct Alternative {
     is_respelt: bool,
 }
 
-/// Folded words, each after a space. A last space says that the last is whole.
-struct Phrase(String);
+struct Phrase {
+    /// Folded words, each after a space. A last space says that the last is whole.
+    words: String,
+    /// Whether it may begin or end within a run of katakana, which can be a compound.
+    splits_katakana: bool,
+}
 
 /// A name, and those parts of it whose words must follow each other.
 #[derive(Clone, PartialEq)]
@@ -51,20 +61,24 @@ impl Names {
         }
         let typed = alternatives(query)?.into_iter().map(Written::of).collect::<Result<Vec<_>, _>>()?;
         let mut all = typed.iter().map(|it| Alternative::new(it, false)).collect::<Result<Vec<_>, _>>()?;
-        for written in typed
-            .iter()
-            .flat_map(|it| [split_number, join_number, swap_greek].map(|how| it.respelt(how)))
-            .flatten()
-        {
+        for written in typed.iter().flat_map(|it| RESPELLINGS.map(|how| it.respelt(how))).flatten() {
             // It may have grown too long.
             all.extend(Alternative::new(&written, true));
         }
-        Ok(Self(all))
+        Ok(Self(all, typed.iter().filter_map(Mixed::new).collect()))
+    }
+
+    /// Finds only what a node of format 17 does, so that the two can share a query.
+    #[must_use]
+    pub fn in_format_17(mut self) -> Self {
+        self.0.iter_mut().flat_map(|it| &mut it.phrases).for_each(|phrase| phrase.splits_katakana = false);
+        Self(self.0, Vec::new())
     }
 
     /// The text for [`Search::parse`] of each alternative.
     pub fn words(&self) -> impl ExactSizeIterator<Item = &str> {
-        self.0.iter().map(|it| it.words.as_str())
+        let uniform = self.0.iter().map(|it| it.words.as_str());
+        Vec::from_iter(uniform.chain(self.1.iter().flat_map(Mixed::words))).into_iter()
     }
 
     /// The text for [`Spelling::of_search`], if the first alternative's words are all that was typed.
@@ -74,7 +88,16 @@ impl Names {
     }
 
     pub fn first_fit(&mut self, text: &str) -> Option<usize> {
-        self.0.iter_mut().position(|it| it.fits(text))
+        self.0.iter_mut().position(|it| it.fits(text)).or_else(|| Some(self.first_mixed_fit(text)?.0))
+    }
+
+    fn first_mixed_fit(&mut self, text: &str) -> Option<(usize, Alternative)> {
+        let mut earlier = self.0.len();
+        self.1.iter_mut().find_map(|mixed| {
+            let fit = mixed.fit(text).map(|(position, alternative)| (earlier + position, alternative));
+            earlier += mixed.words().len();
+            fit
+        })
     }
 
     /// The best of any alternative.
@@ -87,12 +110,13 @@ impl Names {
                 u64::MAX
             }))
         };
-        self.0.iter_mut().filter_map(score).max()
+        self.0.iter_mut().filter_map(score).max().or_else(|| score(&mut self.first_mixed_fit(text)?.1))
     }
 
     /// How many words a text is compared with.
     pub fn size(&self) -> usize {
-        self.0.iter().map(|it| it.search.words().len() + it.phrases.len()).sum()
+        let uniform = self.0.iter().map(|it| it.search.words().len() + it.phrases.len());
+        uniform.chain(self.1.iter().map(Mixed::size)).sum()
     }
 }
 
@@ -107,8 +131,8 @@ impl Alternative {
 
     fn fits(&mut self, text: &str) -> bool {
         self.search.matches(text) && {
-            let whole = if self.phrases.is_empty() { String::new() } else { Phrase::of(text, false).0 };
-            self.phrases.iter().all(|phrase| whole.contains(&phrase.0))
+            let whole = if self.phrases.is_empty() { String::new() } else { Phrase::of(text, false).words };
+            self.phrases.iter().all(|phrase| whole.contains(phrase.sought()))
         }
     }
 }
@@ -118,7 +142,14 @@ impl Phrase {
         let mut folded = String::new();
         Words::default()
             .for_each(text, |word| folded.extend([" ", &String::from_utf8_lossy(word).to_ascii_lowercase()]));
-        Self(if is_unfinished { folded } else { folded + " " })
+        Self { words: if is_unfinished { folded } else { folded + " " }, splits_katakana: true }
+    }
+
+    fn sought(&self) -> &str {
+        let is_open = |word: Option<&str>| self.splits_katakana && word.is_some_and(is_katakana);
+        let words = || self.words.split_ascii_whitespace();
+        let sought = if is_open(words().next()) { self.words.trim_ascii_start() } else { &self.words };
+        if is_open(words().next_back()) { sought.trim_ascii_end() } else { sought }
     }
 }
 
@@ -203,7 +234,7 @@ impl Written {
     }
 
     /// `None` if that changes nothing. The words that one was split into must stay together.
-    fn respelt(&self, how: Respelling) -> Option<Self> {
+    fn respelt(&self, mut how: impl FnMut(&str, &str) -> Option<(String, usize)>) -> Option<Self> {
         let mut phrases = Vec::new();
         let mut apply = |mut rest: &str| {
             let mut respelt = String::new();
@@ -270,6 +301,23 @@ mod tests {
             ("il6*", &["IL6", "IL-6", "IL-6R"], &["IL-2, exon 6"]),
             ("IL-6", &["IL-6", "IL 6", "IL6"], &["IL61"]),
             ("TNF-alpha", &["TNF-alpha", "TNF-α"], &["TNF-β"]),
+            ("IL6 BRCA1", &["IL6 BRCA1", "IL-6 BRCA1", "BRCA-1 binds IL6"], &["IL-6 BRCA2", "IL-1 BRCA-6"]),
+            ("IL-6 COVID-19*", &["IL-6 COVID-19", "IL6 in COVID-19s"], &["IL6"]),
+            (
+                r#""TNF-alpha and IL6""#,
+                &["TNF-alpha and IL6", "TNF-α and IL-6 in sepsis"],
+                &["IL-6 and TNF-α"],
+            ),
+            (
+                "IL1 IL2 IL3 IL4 IL5 IL6 IL7 IL8 IL9 beta",
+                &["IL1 IL2 IL3 IL4 IL5 IL6 IL7 IL8 IL9 beta", "IL-1 IL2 IL-3 IL4 IL-5 IL6 IL-7 IL8 IL9 β"],
+                &["IL-1 IL2 IL-3 IL4 IL-5 IL6 IL-7 IL8 β"],
+            ),
+            (
+                r#""インフルエンザ""#,
+                &["インフルエンザ", "インフルエンザウイルス", "トリインフルエンザウイルス"],
+                &["インフル"],
+            ),
             ("β-catenin", &["β-catenin", "beta-catenin"], &[]),
             (
                 r#""small cell" lung"#,

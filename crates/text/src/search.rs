@@ -35,13 +35,16 @@ impl Word {
 
     /// Unicode's rules keep a run of katakana together, although it may be a compound of several words.
     fn is_katakana(&self) -> bool {
-        let is_one = |it| matches!(it, '\u{30A0}'..='\u{30FF}' | '\u{31F0}'..='\u{31FF}');
-        str::from_utf8(&self.text).is_ok_and(|text| text.starts_with(is_one))
+        str::from_utf8(&self.text).is_ok_and(is_katakana)
     }
 
     fn matches_part_of(&self, word: &[u8]) -> bool {
         if self.is_katakana() { memmem::find(word, &self.text).is_some() } else { self.matches(word) }
     }
+}
+
+pub(crate) fn is_katakana(word: &str) -> bool {
+    word.starts_with(|it| matches!(it, '\u{30A0}'..='\u{30FF}' | '\u{31F0}'..='\u{31FF}'))
 }
 
 /// Words that a text has if it holds `part`, or if `is_at_start` begins with it, even if only once it is in lower case.

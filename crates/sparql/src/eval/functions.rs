@@ -72,7 +72,7 @@ impl State {
             (F::SpellingScore, [text, words, query]) => {
                 self.search(function, text, words.as_simple()?, Some(query.as_simple()?))?
             }
-            (F::FirstFit | F::BestScore, [text, .., query]) => {
+            (F::FirstFit | F::BestScore | F::FirstMixedFit | F::BestMixedScore, [text, .., query]) => {
                 self.names(function, text, query.as_simple()?)?
             }
             (F::Cast(datatype), [a]) => cast::cast(a, datatype)?,

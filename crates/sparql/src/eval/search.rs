@@ -20,13 +20,15 @@ impl State {
     ) -> Option<Value<'static>> {
         let (text, _) = text.as_string()?;
         if self.names.as_ref().is_none_or(|(known, _)| known != query) {
-            self.names = Some((query.to_owned(), Names::parse(query).ok()?));
+            let names = Names::parse(query).ok()?;
+            let is_older = matches!(function, Function::FirstFit | Function::BestScore);
+            self.names = Some((query.to_owned(), if is_older { names.in_format_17() } else { names }));
         }
         let spent = self.work.spend(text.len() * STEPS_PER_BYTE_CUT * self.names.as_ref()?.1.size());
         self.within_limits(spent)?;
         let (_, names) = self.names.as_mut()?;
         let number = match function {
-            Function::FirstFit => Inline::Integer(names.first_fit(text)? as i64),
+            Function::FirstFit | Function::FirstMixedFit => Inline::Integer(names.first_fit(text)? as i64),
             _ => Inline::Decimal { digits: names.score(text)? as i64, scale: SCORE_DIGITS },
         };
         number.id().map(Value::Inline)
