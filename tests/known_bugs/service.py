@@ -7,7 +7,7 @@ ALLOWED = "--set", f"http.services=['{URL}']"
 NO_ROWS = '{"head": {"vars": []}, "results": {"bindings": []}}'
 
 
-def serve(reply_to):
+def serve(reply_to, port=26001):
     """`reply_to` takes the body of a request, and gives an answer in JSON."""
 
     class Endpoint(BaseHTTPRequestHandler):
@@ -18,4 +18,4 @@ def serve(reply_to):
             self.end_headers()
             self.wfile.write(reply.encode())
 
-    threading.Thread(target=HTTPServer(("127.0.0.1", 26001), Endpoint).serve_forever, daemon=True).start()
+    threading.Thread(target=HTTPServer(("127.0.0.1", port), Endpoint).serve_forever, daemon=True).start()
