@@ -115,7 +115,7 @@ figures come from a machine that was busy with other work, or from single runs o
 
 ## Bugs
 
-The bugs of 3cbfda1, and those that their fixes brought. Those of 1e4bca27 have [a list of their own](bugs/README.md), in which ids such as J1 name other bugs. [replaced-tests.md](replaced-tests.md) says which tests had to change, and [runs/benchmarks.md](runs/benchmarks.md#what-the-fixes-for-correctness-cost) what the fixes cost.
+The bugs of 3cbfda1, and those that their fixes brought. Those of 1e4bca27 have [a list of their own](bugs/earlier-verdicts.md), in which ids such as J1 name other bugs, and so have [those of version 0.3.0](bugs/README.md). [replaced-tests.md](replaced-tests.md) says which tests had to change, and [runs/benchmarks.md](runs/benchmarks.md#what-the-fixes-for-correctness-cost) what the fixes cost.
 
 **Tried, and still open in part**
 - [N1: slow connections gave a false 503](bugs/n1-slow-connections.md)

@@ -1,203 +1,204 @@
-# The state of each bug
+# The verdict on each bug
 
-These are the bugs of 1e4bca27, worst first. Each fix has a file here, with its cost and what it leaves open.
-[Known issues](../../docs/limits.md#known-issues) describes the open ones, and [this list](open.md) names their tests, which are expected to fail. Most of those that have never been reproduced have none.
+These are the bugs of version 0.3.0 (14e1b461). The [README](../../README.md#known-issues) describes the open ones for users, and [open.md](open.md) names their tests. [Earlier versions' bugs](earlier-verdicts.md) have a list of their own.
 
-## Ended since 7c73128f
+A verdict is one of: fixed, partly fixed, tried and failed, not reproduced, breaks no promise, no fix possible, and not begun. It speaks only of the work since that version. So "not begun" can stand beside a file that tells of an earlier attempt.
 
-The tables further down give the state at 7c73128f. These rows replace theirs.
+Independent tests found the bugs of the first five tables. Those with `KN` were known before.
 
-| bugs | how they ended |
-| --- | --- |
-| J21 | [One function stops the node, and nothing starts beside a reminder](J21-one-way-to-stop.md). |
-| I21 | [Ready means reached](I21-ready-means-reached.md). |
-| I22; J16 | [When a dump replaces another](../dumps-replace.md); [which backup a restore takes](../backup-choice.md). |
-| X21, `SERVICE SILENT` | [Two rules, and `allow-loss`](../missing-sources.md). |
-| X2 | [Only listed uses of `LANG` in a delete](../language-tags-in-deletes.md). |
-| J22, pages by `BNODE` | [A `LIMIT` alone is a page](../every-limit-is-a-page.md). |
-| R6 | From format 17 on, [only an insert stores a term or a value](R6-delete-stores-erased-text.md#the-fourth-design-built), except beyond three limits. |
-| J49 | [A turn lasts while its sender tries again](J49-large-update-starves.md#the-second-fix-the-sender-says-that-it-is-still-trying), for up to 50 s. |
-| J31, I26, I27; `@EN`, two spellings, `INF` | [One strict rule](J31-probe-gets-a-429.md), [codings](compressed-answer-of-a-service.md), and [no binding that may be respelled](../terms-sent-to-a-service.md). |
-| all that was "in format 15" | [Nothing serves in it](../serving-only-from-format-16.md). |
-| a lagging zone short of disk; the log's leads; seeds 54, 55 and 95 | [Entries go only behind the base](../discarding-only-behind-the-base.md). Three losses were reproduced. The seeds were [the test's fault](../replaced-tests.md). |
-| the leads on recovery | All three were real: [a lost write](set-aside-voter-in-doubt.md), [a reused id](erased-id-is-used-again.md), [positions for commits](recovery-names-positions.md). |
-| the workbench; VoID; search | [Once across a reload](workbench-sends-an-update-twice.md), but not across addresses; VoID covers every readable graph; [the exact name first](search-ties-different-names.md). |
-| J7, J13, J18, J23, J30, J32, S13 | Decided: [the promises](../../docs/promises.md) and the page on history state them, and tests check that. |
-| found by fresh seeds | A replaced process gave a 400. [An election took three turns](next-in-turn-lacks-entries-too.md). |
+## Lost data and wrong answers
 
-## 1. Confirmed data is lost
+| bugs | what happens | verdict | journal |
+| --- | --- | --- | --- |
+| DK4, DK5, DK6 | A failed read let a recovery drop a write, or give ids out twice. | fixed | [DK4-what-could-not-be-read](DK4-what-could-not-be-read.md) |
+| DK1, OP1 | The loader trusted changed temporary files, and a dump deleted an edited one. | fixed | [DK1-temporary-files-have-no-checksum](DK1-temporary-files-have-no-checksum.md) |
+| OS1, OS2, I27v | Values that are sent to a `SERVICE` lose or invent rows, and `SERVICE SILENT` passes over a rate limit by 503. | not begun | |
+| CL1, CL2, CL7, CN1 | A delete against a missing or unreadable source empties a graph. | not begun | |
+| US1, US9, RC3, CL3 | With `infer`, paths lost or gained rows, and `ADD` stored nothing. | fixed | [US1-paths-from-inferred-classes](US1-paths-from-inferred-classes.md) |
+| US8, OS9 | Updates and `/mcp` inferred nothing without a word. | fixed | [KN31-axioms-in-a-graph-that-nobody-chose](KN31-axioms-in-a-graph-that-nobody-chose.md) |
+| US2, US3, US10, US11, OS3, AC7 | Data that was not checked conformed, and a stored predicate broke the schema. | fixed | [US2-unchecked-data-conforms](US2-unchecked-data-conforms.md) |
+| US4, US5, US6, US7, US12, OS4, OS5, OS6, OS7 | Tables loaded with wrong or missing cells, and a frame could not be read. | fixed | [US4-tables-load-wrong-cells](US4-tables-load-wrong-cells.md) |
+| J21w | A recovered voter forgot that it had been told of later writes. | fixed | [J21w-old-nodes-keep-telling](J21w-old-nodes-keep-telling.md) |
+| CO1 | After a pause, a query gave one term two ids. | fixed | [CO1-term-gets-two-ids](CO1-term-gets-two-ids.md) |
+| EN1, EN4 | Pages lost and repeated groups. | fixed | [EN1-aggregates-depend-on-arrival](EN1-aggregates-depend-on-arrival.md) |
+| WB1, WB2, WB3, WB4, WB5, WB6, WB7, WB8, WB9 | The workbench sent another tab's settings, applied an update twice, and had smaller faults. | fixed | [WB1-toolbar-of-another-tab](WB1-toolbar-of-another-tab.md) |
+| EN2, CL5 | A search missed texts that each of its names finds. | fixed | [EN2-two-names-in-one-search](EN2-two-names-in-one-search.md) |
+| no id | `TIMETZ` lost its zone, and two list columns were crossed. | fixed | [US4-tables-load-wrong-cells](US4-tables-load-wrong-cells.md) |
+| no id | Shapes with relative IRIs missed their targets. | fixed | [US2-unchecked-data-conforms](US2-unchecked-data-conforms.md) |
+| no id | Joins at rdflib had too few rows. | not begun | |
 
-| bugs | state |
-| --- | --- |
-| V1, O11 to O14 | fixed from format 16 on. An order over plain HTTP needs `Hexad-Sent-After`. The simulation and the checker deliver late copies |
-| U5, U1 | fixed |
-| T9, T2 | fixed |
-| T10 | fixed, except for parts that 0.2.0 wrote |
-| J16 | fixed, except that an up-to-date copy that writes and backs up first is restored until the original has been refused |
-| X1, J3, V5 | fixed |
-| X21, X22 | fixed, also for [staging graphs](X21-staging-graph.md), except for [some sources that the guard does not follow](X21-last-finds.md) |
-| J5, J12, J13, J14, J15 | fixed, except for J13 in an argument that was cut: tried, and not adopted |
-| J29, O2, J79 | fixed |
-| J1, U8, U7, U9, J11, J17, J7, J18 | J1, U8, U7, U9, J11 and J17 are fixed. J7 is open for a stalled disk: tried twice, and failed. J18 is partly fixed. Each has an expected failure |
-| J8, J10, J19, J20, and J6's loss | checked by reading: the arguments hold, and J19 was fixed already. J8's window is 1 s, not 20. J20's loss of tags and history is fixed |
+## Leaks, erasure and the audit
 
-## 2. An answer is wrong
+| bugs | what happens | verdict | journal |
+| --- | --- | --- | --- |
+| QP2, AC1, AC13 | A star file and a spooled answer outlasted a purge. | fixed | |
+| AC15 | Blank nodes' labels counted those in hidden graphs. | fixed | [AC15-labels-count-hidden-nodes](AC15-labels-count-hidden-nodes.md) |
+| AC8, AC9 | Credentials go to the wrong entry, or into an error. | not begun | |
+| OP5 | Protected data becomes public in two restores. | not begun | |
+| OR1 | Undoing a recovery on several machines revives a revoked token. | not begun | |
+| AC2, AC3, AC6, AC10, AC14 | A request left no record, or one without its graphs. | fixed | [AC14-audit-goes-by-status](AC14-audit-goes-by-status.md) |
+| AC5, AC11, AC12, AC17 | The audit lost records. | fixed | [AC11-audit-loses-records](AC11-audit-loses-records.md) |
+| AC4, AC18, DK2, OP2, OP3 | `hexad audit` called a list with gaps complete, and had two smaller faults. | fixed | [AC4-audit-hides-its-gaps](AC4-audit-hides-its-gaps.md) |
+| LM8, AC16 | One reader filled a disk with records, and the node said that it was ready. | fixed | [LM8-one-reader-fills-the-disk](LM8-one-reader-fills-the-disk.md) |
+| no id | A stream went on after its token was revoked. | fixed | [answer-outlasts-its-token](answer-outlasts-its-token.md) |
+| no id | A read token had a node fetch contexts through `/shacl`. | fixed | [US2-unchecked-data-conforms](US2-unchecked-data-conforms.md) |
 
-| bugs | state |
-| --- | --- |
-| U6, J6, J23, U4, T6, R5, S11 | fixed from format 16 on. Since J23's fix, a second recovery can count lower than the first; [no draw avoids that at today's odds](J23-copies-share-numbers.md) |
-| X2 | fixed for comparisons and `SERVICE`. Of the other deletes, some now get a 400, and some still delete too much. For a tag that is joined, aggregated or concatenated: tried, and undone, since that fix deleted data |
-| Q1, Z1, Z2, Q2, Q3 | fixed |
-| J21, J25, J26 | fixed, with the limits in their files. J21 still shows now and then. J25 only from format 16 on |
-| Q4, J22, J33 | Q4 and J33 are fixed. J22 is fixed unless the first page is costly to find; a fix for that was tried, and made `LIMIT 10` time out |
-| S3, S13, J28, V3, R9 | S3, V3 and R9 are fixed, and S13 but for rules that are first seen after the purge. J28's remainder is not reproduced |
-| W4 to W7, W15, W16 | fixed |
-| J30 to J32, J100 | J30 and J32 are partly fixed; a further fix of J30 is undone, and `--lenient` now refuses some of J32's texts. J31 is fixed for a `SERVICE` that caps its rows, and open for other cuts and `LOAD`. J100 is not reproduced in eight runs, and its likeliest cause is fixed |
+## One request or one fault harms a node
 
-## 3. A door is open, or erased text stays
+| bugs | what happens | verdict | journal |
+| --- | --- | --- | --- |
+| LM1, LM2, LM3, LM6, LM10 | Shapes, axioms and the schema passed their bounds of memory and time. | fixed | [LM1-shapes-and-axioms-pass-their-bounds](LM1-shapes-and-axioms-pass-their-bounds.md) |
+| LM7 | Lists in Parquet passed the loader's memory. | fixed | [US4-tables-load-wrong-cells](US4-tables-load-wrong-cells.md) |
+| DK3, DK7 | One unreadable file kept a restarted cluster down. | fixed | [DK7-one-file-keeps-a-cluster-down](DK7-one-file-keeps-a-cluster-down.md) |
+| PL5 | A node that restarts amid a copy refuses every request. | not begun | |
+| RC4 | A cancelled query makes a task panic. | not begun | |
 
-| bugs | state |
-| --- | --- |
-| S15 | fixed, from `hexad cluster upgrade` on |
-| S19, S2, S5, S18, S20 | fixed, at a cost for limited tokens. S18 is open beside writes that the log has forgotten, and loads of over 1,024 graphs |
-| S1, S21, S7, S8, J39, J42 | fixed |
-| S12, J41, S6 | fixed |
-| S4, S9, S14, S17 | fixed |
-| J34, R4, R6, R7 | J34, R4 and R7 are fixed. R6 is partly fixed |
-| J37, J43, J44 | J37 and J43 are fixed, and J44 for the machine's role. J44's open load is reproduced, and no fix was tried |
+## At the limits
 
-## 4. The cluster stops, hangs, or passes its memory
+| bugs | what happens | verdict | journal |
+| --- | --- | --- | --- |
+| PL1, PL2, PL8, PL9 | Copies and merges in progress split or move shards. | not begun | |
+| PL3, PL6, PL7 | Extra replicas and star files hold up purges and fail loads. | not begun | |
+| LM4 | Extra replicas are begun and given up again and again. | not begun | |
+| PL4, LM5, QP1 | Star files never finish at size, and take too much room. They are now off by default. | partly fixed | [star-files](../star-files.md) |
+| LM9 | A wide cluster times out in place of refusing. | not begun | [open](open.md) |
+| PK1 | Writes stop for 3.5 s while a node waits for a lost lender. | not begun | [open](open.md) |
+| PK2 | Reads stop for seconds on full cores. | not begun | [open](open.md) |
 
-| bugs | state |
-| --- | --- |
-| R1, O3, R2 | fixed |
-| Y3 (J45), J69, J57 | J57 is fixed. Y3 is fixed on one machine: [1,000 nodes with TLS held on 24 cores](../runs/last-checks-of-format-16.md), at 4 queries a second. J69 is partly fixed |
-| Y1, Y2 | fixed |
-| V4, J61, J62 | V4 and J62 are fixed. J61 is fixed for plans, and open for the growth with each election |
-| T1 | fixed |
-| O1, O18, O16, O17, O15, Z3, U2, U3, U10 | fixed |
-| J47, R3, J49, V2, J58, R10, J46, J48, J50, J51 | J47, R3, V2, J58, R10 and J48 are fixed, and J49 partly. Of J51 only the 503 is. J50 is reproduced. J46 is unsettled |
-| S16, R11 | fixed. Of R11 only the mechanisms are tested |
-| J52 to J55, J59, J60 | J52 is fixed from format 16 on. J53, J59 and J60 are partly fixed. J54 and J55: tried, and not adopted |
+## Other promises
 
-## 5. Other promises are broken
+| bugs | what happens | verdict | journal |
+| --- | --- | --- | --- |
+| WL1, WL2, WL3 | Updates get needless 409s. | not begun | [open](open.md) |
+| RC1 | A large update that runs out of time gets a 503. | not begun | [open](open.md) |
+| RC2 | A write of version 0.2.0 with a hub cannot be reverted. | not begun | [open](open.md) |
+| EN3 | A `LIMIT` turns a seek into a timeout. | not begun | [open](open.md) |
+| CL4 | A search for a long list of names gets a 400. | not begun | [EN2-two-names-in-one-search](EN2-two-names-in-one-search.md) |
+| OP4 | A restore asks for `--at` after an upgrade from 0.2.0. | not begun | [open](open.md) |
+| CL6, I25v, I28v, I32v | A dump's name, a bucket's certificate, a JWT's algorithm and a pointer of Git LFS get a poor error or none. | not begun | [open](open.md) |
+| OS8 | `/mcp` agreed to a version whose batches it refused. | fixed | [OS8-mcp-version-with-batches](OS8-mcp-version-with-batches.md) |
+| OS10 | `service_credentials` cannot sign in where Digest is asked for. | not begun | |
+| CN2, CN4 | A JWT gets a misleading 403, or a needless 401. | not begun | [open](open.md) |
+| CN3 | `find` of `/mcp` counts texts, and not resources. | not begun | [open](open.md) |
+| OR2, OR3 | `recover` overlooks waiting nodes, and `--without-absent` does not pass a dead voter. | not begun | [open](open.md) |
 
-| bugs | state |
-| --- | --- |
-| J65 to J68, J70 to J77 | J65: tried, and failed. Seeds 5005 and 2003 each ran once and failed, and 1003 was not run. J77 is partly fixed. The others are not begun |
-| T3, T11, Z10, Z9, Z4, T4, T8 | fixed |
-| X6 to X9, Z5 to Z8, S10 | fixed, except for S10 in a form of over 16 KiB |
-| W8 to W14, W17 to W20 | fixed; W9 only partly |
-| J78, J80 to J82 | J78 is fixed, J82 mostly, and J81 partly. J80 is reproduced |
-| J83 to J95, J109 | J84 and J109 are fixed; the graph's shape passed once, outside CI. J88, J90 and J91 are [judged and restored](../replaced-tests.md), and J94 partly. J86, J87 and J93 are [not reproduced](tests-on-busy-cores.md). The others are not begun |
-| J96 to J99, J101 to J108 | [J101 is explained, and J96, J98, J102 and J107 are not reproduced](J96-to-J108-leads.md) in short runs. J99 is unsettled. J103 to J106 and J108 are not begun |
+## Known: it loses data
 
-## Found since
+| bugs | what happens | verdict | journal |
+| --- | --- | --- | --- |
+| KN1 | Every disk that had a write comes back old, and the write is gone. | not begun | [J6-old-disks-lose-a-write](J6-old-disks-lose-a-write.md) |
+| KN2 | A write is cut off all its logs without a trace. | not begun | [cuts-that-leave-no-trace](cuts-that-leave-no-trace.md) |
+| KN3 | A node with a stalled disk forgets a commit that it showed. | not begun | [J7-members-forget-what-they-showed](J7-members-forget-what-they-showed.md) |
+| KN4 | So does one with a full disk, or without both of its notes. | not begun | [J7-members-forget-what-they-showed](J7-members-forget-what-they-showed.md) |
+| KN5 | Old folders are a majority by themselves. | not begun | [J10-old-folders-are-a-majority](J10-old-folders-are-a-majority.md) |
+| KN6 | A zone that is recovered beside live ones leaves their writes out for good. | not begun | [recovered-voter-that-is-not-told](recovered-voter-that-is-not-told.md) |
+| KN7 | A recovery takes old copies of disks for current ones. | not begun | [m4-recovery-of-a-zone-that-lagged](m4-recovery-of-a-zone-that-lagged.md) |
+| KN8 | A removed replica counts for writes for a second. | not begun | [U9-dead-nodes-count-for-writes](U9-dead-nodes-count-for-writes.md) |
+| KN9 | A file that ends between two statements is loaded as whole. | not begun | [writer-that-cannot-be-seen](writer-that-cannot-be-seen.md) |
+| KN10 | The source of a `LOAD` cuts its answer and ends it properly. | not begun | [J31-source-that-cuts-its-answer](J31-source-that-cuts-its-answer.md) |
+| KN11 | An update in an argument is cut between two operations. | not begun | [J13-cut-pipe-commits-its-drop](J13-cut-pipe-commits-its-drop.md) |
+| KN12 | A CSV file is cut within its last column. | not begun | [tables-in](../tables-in.md) |
+| KN13 | Damaged Parquet loads wrong values. hexad's own files now have a checksum. | partly fixed | [DK1-temporary-files-have-no-checksum](DK1-temporary-files-have-no-checksum.md) |
+| KN14 | `INT96` timestamps lost their nanoseconds. | fixed | [US4-tables-load-wrong-cells](US4-tables-load-wrong-cells.md) |
+| KN15 | A restore takes the backup of a cluster's copy. | not begun | [backup-choice](../backup-choice.md) |
+| KN16 | A dump of a nearly emptied cluster replaces the last good one. | not begun | [dumps-replace](../dumps-replace.md) |
+| KN17 | A killed dump leaves the earlier one under another name. | not begun | [dumps-replace](../dumps-replace.md) |
+| KN18 | The rules on missing sources let some accidents through. | not begun | [needless-refusals](../runs/needless-refusals.md) |
+| KN19 | A delete that compares a language tag in capitals removes too much. | not begun | [language-tags-in-deletes](../language-tags-in-deletes.md) |
+| KN20 | JSON-LD drops unmapped keys with only a warning. | not begun | [json-ld-whole](../json-ld-whole.md) |
+| KN21 | The audit's records had one copy. Only a lost disk's last moment still has no other. | partly fixed | [AC11-audit-loses-records](AC11-audit-loses-records.md) |
+| KN22 | A local cluster keeps all its zones on one disk. | not begun | |
+| KN156 | A folder of another history with one write joins, and loses it. | not begun | |
+| KN157 | A zone whose dictionary has lost terms cannot be recovered alone. | not begun | |
+| KN158 | `allow-loss` turns off both rules on missing sources. | not begun | [missing-sources](../missing-sources.md) |
 
-| found by the independent test of | bug | state |
-| --- | --- | --- |
-| the core | A keyed write that got a 400 or a 412 commits later under its key. | fixed |
-| the core | `INSERT … WHERE` with `[]` in its template gets a 422 at middling sizes. | fixed |
-| clients | A join of two `SERVICE`s loses the rows with an invalid term. | fixed |
-| clients | `SERVICE` ignores the charset of XML. A revert ignores `If-Match`. `/changes` ignores `stream=true`. | fixed |
-| clients | A keyed `POST /store` that is repeated after its key has expired merges into the first graph. | fixed |
-| the operator's tools | `hexad dump x.ttl` writes N-Quads. `restore --no-data` ignores a wrong `--at`. | fixed |
-| the operator's tools | A restore that fails has renumbered every commit. After one that succeeds, `hexad log` lists the earlier commits. | fixed |
-| the operator's tools | A recovery that rebuilds one side of a replica drops untagged history without a flag. | it now needs `--roll-back`. The history is not rebuilt |
-| the operator's tools | The revert of a very large `DROP` gets a 422. Full disks allow no dump or backup. | fixed, except for backups by files |
-| the fixes of guards and backups | Five more ways for an empty source to cost a graph, a needless 400, and four ways for a wrong or partial backup to count. | fixed, but for the remainders of J16 and X21 |
-| the fix of late copies | A sending was dated too late, a 204 came from one zone, and an order was sent again. | fixed |
-| the fixes of access | An update whose body arrives after its token's revocation still reads. `cluster up` overwrites `peers.key`. Two messages about that key mislead. | fixed |
-| the fixes of access | Since the fix of S19, a limited token's selective joins can time out. | partly fixed |
-| the fixes of recovery and purge | R2 without a tag: drops, splits, an election and one `PUT` stop all reads. | fixed |
-| the fixes of cold starts | U7 remained twice: `plan.rs` ignores `shown` unless it is beyond the log's end, and `SetAside` never reads `shown-commits`. | fixed |
-| the fixes of cold starts | New with Z3's fix: root cannot recover its own cluster in another user's folder, or read a private `--log-from`. `owner.rs` should go by the identity file. | fixed |
-| the fixes of answers | Doubled rows, a `REGEX` that matched every tag, and lost rows of a `SERVICE`, all from X2's fix. New guards hid four assertions of tests. | fixed |
-| the fixes of answers | A removal that was sent twice cannot be reverted. `--replace` passes over `release-42-genes.txt` if its first line is bad. | fixed |
-| the fixes of commit numbers | An old copy draws higher numbers, makes the latest backup, and locks the original out. Refuse when `last` falls in a gap before a drawn jump. | fixed |
-| the fixes of commit numbers | New with S3's fix: `more_graphs` tells of hidden names. Deliver all of `write.clears` once the note has overflowed. Also a needless 400, and a second recovery that counts lower. | fixed |
-| CI | An outage's backlog held new queries up. | fixed |
-| CI | A cluster that gained its second zone went by way of one voter. A half-removed folder held a purge up for good. An original stopped its undone copy. | fixed |
-| CI | A new node took over 90 s to copy its shards at 2 KiB/s. | [partly fixed](copies-from-one-lender.md). The seed still failed, and has since been redrawn |
-| the core | A refusal was forgotten after many others, or a recovery, and its repeat was applied. `recover` took empty folders for busy ones. | fixed |
-| clients | A streamed patch held up reverts, and outlived its token. `SERVICE` lost rows of Virtuoso, and ignored the charset of JSON. | fixed |
-| the operator's tools | A rolled-back cluster made the latest backup. In a mixed cluster, a search in kana was wrong, and a committed write's repeat got a 400. | fixed; the last for `/sparql` only |
-| the operator's tools | `recover --undo` took `cluster upgrade` back in silence. | it now says so, and needs the flag |
-| the loosened tests | [Queries get a 429 before a second has passed](refused-before-a-second.md). | tried, and failed |
-| the fix of refusals | A committed write was called refused. An expired JWT's 403 was kept. | fixed. Format 15 keeps no refusals |
-| the fix of staging graphs | A copy to itself lost a graph, and sound updates were refused. | that fix is undone |
-| the fix of staging graphs | A `DELETE WHERE` and an `INSERT … WHERE` from a missing graph empty a graph. | fixed |
-| the fixes of backups and keys | Overlapping backups filled a skipped number. A new parent folder stayed. A keyed `POST` waited behind mirrors. | fixed |
-| the third fix of X2 | Three clean-ups deleted too much, a `SERVICE` lost rows, and look-ups timed out. | that fix is undone |
-| the fixes of pages and search | A status told of hidden IRIs. Pages and a keyed repeat broke across an upgrade. Lucene forms were read as words. | fixed, except for unusual fields in capitals |
-| the fixes of `SERVICE` | Since each spelling has its own request, a join with blank nodes loses rows at an endpoint that cuts answers. | fixed |
-| the second fixes of backups | Since 0c5cfe56, a slow backup outranks a later one by the command of 0.2.0. Keep the first number unless a later entry names this cluster. | fixed for two backups. For three: tried, and undone |
-| the fix of J49 | `Claim::is_of` takes a writer that reads the same pattern for the turn's owner. New: writers that are held back fill a small node's memory for requests. | fixed |
-| the fixes of recovery | Growth stuck under an old leader. A write applied twice behind a proxy. J21's old script still failed. | fixed |
-| the fixes of access | Upgrades at once gave out different keys. | fixed |
-| the fixes of access | `hexad certificates` refuses an authority with two DCs or OUs. | fixed |
-| the operator's tools | [Before the upgrade, both epochs of a recovery acknowledged writes](recovery-with-different-keys.md) if their keys differed. | fixed. A recovered side that is upgraded still cannot hear of later writes: tried, and not adopted |
-| the operator's tools | An order that stood gave exit 1. A restore stopped at its own abort. | fixed |
-| the core | A keyed write of eleven minutes never committed. A broken body denied a commit. A form's timeout gave a false 504. The revert of no write said "Committed". | fixed |
-| clients | A search missed katakana in a compound. `REGEX` and `IN` missed `en-GB`. | the first is fixed, and the second partly |
-| the fixes of large updates | One that works long before its first change gets no turn. One that has shrunk waits for its own. | not begun |
-| the fixes of the log | A full disk ended a replica's copy of itself, and its zone recovered nothing. | fixed at the second attempt |
-| the fixes of the log | Reads stop if two voters' notes give I/O errors, or are torn on full disks. | fixed |
-| fresh seeds | [A founder on a full disk counts as one that lost its log](founder-on-a-full-disk.md). | fixed |
-| the fixes of recovery | New: a rebuilt side needed too much room, two recoveries after an undo shared numbers, and an old `last-synced` hid damage. A revert got a false 409, and a revoked token came back. | fixed, but the revert's fix is undone |
-| the fixes of purge | New: a recovered old disk lost a hub's rows. A large update told of hidden terms, and conflicted with itself. A streamed patch got a 422. | fixed |
-| the second fix of X21 | New: two ways round the guard, and needless 400s. An update with a hole committed its `DROP`. Seven more spellings of a copy. | fixed |
-| the fixes of answers | The filter for `INF` broke sound joins, and `SUM` disagreed with `+`. | both fixes are undone |
-| CI | [Slow voters held an election](election-after-a-slow-spell.md). | one of two causes is fixed |
-| CI | Seed 52 of `bulk_loads_reach_all_copies` passed its 90 s on 56b41e4a: a zone's four nodes all copied from the same few lenders. | lenders are now dealt out. That also redraws the seed |
-| the fixes of connections and keys | Behind a TCP proxy, a node stays away for 8 s after a cut. A long keyed upload gets a 504 although its twin has committed. | the first is fixed, and the second not begun |
-| the third fix of X21 | [New: two ways round the guard, and needless 400s](remainders-of-the-second-fixes.md). | the two ways are closed. A fix of the 400s let losses through, and is undone |
-| the second fixes of purge and `SERVICE` | [New: a damaged old disk cannot be recovered, a 409 and a 422](remainders-of-the-second-fixes.md). | the 422 is fixed, and so is the recovery unless all three of the object's orderings are lost. A fix of the 409 is undone |
-| CI | [A revert timed out once](revert-timed-out-in-ci.md). | not reproduced but with slowed syncs. The test now keeps its files in memory |
-| CI | [A test read the folder of a node that had not yet stopped](pause-returns-too-early.md). | fixed by reading |
-| the core | The refused revert of an idle commit unblocked earlier reverts. | fixed |
-| clients | [Pages over two `SERVICE`s' blank nodes lost rows](pages-of-remote-blank-nodes.md). A search after another predicate of its list found nothing. | fixed |
-| the fix of J31 | New: [`SILENT` hid a cap, and a clean-up deleted everything](silent-service-at-its-cap.md). The probe uses up a rate limit. An `ASK` over a capped answer gets a 400. | fixed; fixed for updates that remove, unless the endpoint looks dead; three designs were weighed, and none built |
-| the fix of J43 | New: Qt programs and QGIS got a 403. | fixed |
-| the fix of J17 | Another node's full disk raised a zone's base. [A set-aside folder lost a load's files](set-aside-folder-needs-a-loads-files.md). | fixed, also for shards that have moved since |
-| the fixes of the log's notes | New: a crash passed for a lost note, a voter was never rebuilt, a sound folder was refused, and [one full disk stopped reads](lone-copy-on-a-full-disk.md). | fixed |
-| the fixes of the log's notes | [A disk that was full since a recovery forgot what it showed](full-disk-since-a-recovery.md). [A torn segment on a full disk stops reads](torn-segment-on-a-full-disk.md). | fixed; not begun |
-| the fix for forked copies | New: a shared number hid a backup. Copies that finished at once went unseen. | that part is undone; fixed |
-| the second fixes of answers and backups | New: `SILENT` hid a 429 that the probe had caused, and a URL switched the guard of tags off. An idle copy's backup could win a race. | fixed; see the rows below |
-| the second fixes of answers and backups | [Pages that are ordered by `BNODE(…)` miss rows](pages-ordered-by-new-blank-nodes.md). | partly fixed |
-| the fourth fix of X21 | [New: three ways round the guard, and three needless 400s](X21-replaced-or-rewritten.md). Large graphs passed it. | fixed, except for two of the 400s |
-| the fifth fix of X21 | [New: a way round the guard, and five needless 400s. More spellings](X21-last-finds.md). | the new way is closed, and some of the spellings and 400s |
-| CI | [A test paused a node while its launcher ended](paused-node-hung-up.md). | the test is replaced, and that was checked independently |
-| the core | [A Raft snapshot dropped entries that a lagging zone needed](raft-snapshot-drops-a-zones-entries.md). | fixed from format 16 on, unless the disk is short |
-| the core | [A retired replica erased too early](J17-retired-replica-erases-early.md). [A moved shard lost a load's files, and aborted loads kept theirs](set-aside-folder-needs-a-loads-files.md). | fixed |
-| the core | [A voter out of inodes could not start](voter-out-of-inodes.md). | fixed, except for two nearby stops on full disks |
-| the fixes of the log's notes | [A roll-back from one full voter revived a refused write](lone-copy-on-a-full-disk.md). | fixed |
-| the operator's tools | [A copy that ended early](J16-copy-ends-before-its-note.md), or [had been restored into](J16-restored-copy-backs-up.md), made the latest backup. | fixed, except for restores by older commands or with an unknown outcome |
-| the operator's tools | [The last zone kept a damaged replica](last-zone-keeps-a-damaged-replica.md). [A new voter held a purge up for good](new-voter-holds-up-a-purge.md). | fixed; the first from format 16 on |
-| clients | [Pages over a `SERVICE`'s blank nodes differed between nodes](pages-of-remote-blank-nodes.md). [`DELETE WHERE` dropped an empty `GRAPH` block](delete-where-with-an-empty-graph-block.md). [A piece of a URL switched the guard of tags off](X2-piece-of-a-url.md). | fixed; the last only if it has a slash |
-| clients | [A 429 to the probe let a cut answer count as whole](J31-probe-gets-a-429.md). | fixed for updates that remove, from format 16 on |
-| clients | [A first page of few subjects does not fit the later ones](J22-first-page-of-few-subjects.md). | tried, and failed |
-| the sixth fix of X21 | [New: three ways round the guard, a slow guard, and needless 400s](X21-last-finds.md). | fixed or taken back, except for some 400s |
-| the seventh fix of X21 | [New: more ways round the guard, a slow guard beside many failed loads, and needless 400s](X21-last-finds.md). | the commonest way and the slowness are fixed. A late `VALUES` or `BIND`, a filter over `USING NAMED`, and the 400s are not begun |
-| the fix of `SERVICE SILENT` | [A failed TLS handshake counted as a dead host. New: 400s for a dead host, and for removals of nothing](silent-service-at-its-cap.md). | the first is fixed. A fix of the second let a loss through, and is undone. The third is not begun |
-| the fixes of disks and guards | New: [voters out of inodes stopped writes](most-voters-out-of-inodes.md), and [`--lenient` refused a file of links](lenient-refuses-a-file-of-links.md). | fixed |
-| the fixes of disks and guards | [The log takes the room for a shard's copy](replaced-segments-take-a-copys-room.md), more often since replaced segments are kept. [More texts switch the guard of tags off. New: a needless 400](X2-piece-of-a-url.md). | tried twice, and failed; tried, and undone |
-| the second fixes of S13 and J16 | [A JWT that read before the first named graph misses commits](S13-purge-empties-a-tokens-log.md). [An old image is refused after `restore --at`](J16-restored-copy-backs-up.md). | not begun |
-| the last fixes | New: [voters that had lacked inodes could not start again](most-voters-out-of-inodes.md). | fixed by undoing a line, which no independent test has tried |
-| the last fixes | [A dead proxy makes a `SERVICE` look down](silent-service-at-its-cap.md). [An idle `DELETE` passes for a clear](X21-last-finds.md). | not begun |
-| CI | [J21 again: a recovered voter that died as it was told answered without the later write](J21-voter-that-cannot-write-its-note.md). | open, and no fix was tried. Its script is unchanged, but no longer has to pass |
-| the fix of the last zone | [A damaged log is not checked. New: a restart at the end pauses writes](last-zone-keeps-a-damaged-replica.md). | not begun |
-| the fixes of T4, S13 and J16 | New: a repeated restore lost its bands, a JWT's read kept bands out, and restored marks showed hidden commits. Two more ways for a copy to make the latest backup. | fixed |
+## Known: it gives a wrong answer
 
-## Leads
+| bugs | what happens | verdict | journal |
+| --- | --- | --- | --- |
+| KN23 | A zone that is recovered beside live ones answers without their writes. A voter that is told now stops at once. | partly fixed | [J21w-old-nodes-keep-telling](J21w-old-nodes-keep-telling.md) |
+| KN24 | `--roll-back` brings back a refused write. | not begun | [J25-torn-note-brings-back-a-refused-write](J25-torn-note-brings-back-a-refused-write.md) |
+| KN25 | A keyed write applies twice in a restored cluster. | not begun | [backup-choice](../backup-choice.md) |
+| KN26 | The workbench applies an update twice at another address. | not begun | [workbench-sends-an-update-twice](workbench-sends-an-update-twice.md) |
+| KN27 | A proxy repeats a write that has no key. | not begun | [defaults](../defaults.md) |
+| KN28 | A join at Virtuoso loses rows with booleans and doubles. | not begun | [earlier-verdicts](earlier-verdicts.md) |
+| KN29 | `service_tags` misses labels whose tag has another case. | not begun | [terms-sent-to-a-service](../terms-sent-to-a-service.md) |
+| KN30 | A `SERVICE` that cuts its answer by time or bytes is taken for whole. | not begun | [J31-source-that-cuts-its-answer](J31-source-that-cuts-its-answer.md) |
+| KN31 | `infer` gave fewer rows if the ontology was in a named graph. | fixed | [KN31-axioms-in-a-graph-that-nobody-chose](KN31-axioms-in-a-graph-that-nobody-chose.md) |
+| KN32 | Some axioms are ignored. | not begun | [reasoning](../reasoning.md) |
+| KN33 | A restriction's edge comes once for every graph. | not begun | [reasoning](../reasoning.md) |
+| KN34 | A tag from `LANG` misses its spelling with capitals. | not begun | [x2-language-tags](x2-language-tags.md) |
+| KN35 | A computed name of another store's special graph is read as an ordinary one. | not begun | [J30-J32-J100-taken-in-silence](J30-J32-J100-taken-in-silence.md) |
+| KN36 | An error page that is valid RDF/XML is stored. | not begun | [J32-bad-input-is-stored](J32-bad-input-is-stored.md) |
+| KN37 | A search reads `GENE:abc` as two words. | not begun | [q1-lucene-syntax](q1-lucene-syntax.md) |
+| KN38 | An old search index misses a word across a cut. | not begun | [search-cuts-long-words](search-cuts-long-words.md) |
+| KN39 | Before format 17, a search finds only the typed spelling. | not begun | [names](../names.md) |
+| KN40 | Pages do not fit together across an upgrade or a write. | not begun | [every-limit-is-a-page](../every-limit-is-a-page.md) |
+| KN41 | JSON-LD differs from two other processors in a few cases. | not begun | [json-ld-whole](../json-ld-whole.md) |
+| KN42 | The schema of a large store comes from a sample. | not begun | [schema](../schema.md) |
+| KN43 | A streamed answer that fails has sent its 200. | not begun | |
+| KN44 | A limited token's `hexad log` can lack commits. | not begun | [J28-recovery-loses-a-list-of-graphs](J28-recovery-loses-a-list-of-graphs.md) |
+| KN45 | A second recovery can count lower than the first. | not begun | [J23-copies-share-numbers](J23-copies-share-numbers.md) |
+| KN46 | `hexad recover` can name a wrong commit number. | not begun | [recovery-names-positions](recovery-names-positions.md) |
+| KN159 | Invalid bytes from a `SERVICE` are stored as U+FFFD. | not begun | |
 
-- **By reading:** one silent replica delays a full disk's relief. A waiting retired replica may keep later loads' files. A quota may stop a voter as a lack of inodes did.
-- **By reading:** a slow body whose key was just refused gets a 504.
-- After a purge, a node with an empty disk answers 503 while it copies.
-- Virtuoso answers `true` and `7.25e0` as other terms, which do not join ours. The manual says to compare them by value.
-- Writes now stall if a voter has no file descriptors left. `hexad certificates` cannot parse an Ed25519 authority with a multi-valued name.
-- The errors of a contested recovery still give positions in the log as commits. One run stalled for two minutes after a zone was killed during a split.
-- `scripts/many-loaders` miscounts commits across an election. `cluster up --nodes` counts retired machines when it chooses a zone.
-- On cores that were five to ten times overloaded, the `COPY` of ten million triples passed its 60 s (J50), and six tests of `algebra`, `hostile_queries` and `memory` failed after a minute or more. Those of the last two now have 600 s.
+## Known: leaks
 
-None of these leads loses data. Only Virtuoso's spellings can cost rows, in a join with that endpoint.
+| bugs | what happens | verdict | journal |
+| --- | --- | --- | --- |
+| KN47 | A large update stores erased text again. | not begun | [R6-delete-stores-erased-text](R6-delete-stores-erased-text.md) |
+| KN48 | A limited token gets a 409 for hidden writes. | not begun | [S18-conflicts-with-hidden-writes](S18-conflicts-with-hidden-writes.md) |
+| KN49 | The time of `infer` shows a hidden write of axioms. | not begun | [reasoning](../reasoning.md) |
+| KN50 | Hidden graphs show in commit numbers, times and memory. | not begun | [S19-order-of-joins](S19-order-of-joins.md) |
+| KN51 | The order of rows with new blank nodes follows hidden data. | not begun | [S19-order-of-joins](S19-order-of-joins.md) |
+| KN52 | A large update's turn holds up other writers. | not begun | [J49-large-update-starves](J49-large-update-starves.md) |
+| KN53 | A slow load holds up purges and splits. | not begun | |
+| KN54 | A purge leaves hashes, and does not reach backups. | not begun | [R7-number-that-was-a-hub](R7-number-that-was-a-hub.md) |
+| KN55 | A time without the audit was called complete. | fixed | [AC4-audit-hides-its-gaps](AC4-audit-hides-its-gaps.md) |
+| KN56 | The upgrade from format 15 sends `peers.key` in clear. | not begun | [serving-only-from-format-16](../serving-only-from-format-16.md) |
+| KN57 | Every user of a machine administers its default local cluster. | not begun | [defaults](../defaults.md) |
+| KN58 | Every reader may use `service_credentials`. | not begun | |
+| KN59 | A foreign page can time a `GET` in an unusual browser. | not begun | [m7-any-web-page-reads](m7-any-web-page-reads.md) |
+| KN60 | A command sends its token in clear if anything answers `/health`. | not begun | [commands-that-leak](commands-that-leak.md) |
+| KN61 | A restore revives a token after 32,768 later revocations. | not begun | |
+| KN62 | `hexad load` stores a local path for a relative IRI. | not begun | [defaults](../defaults.md) |
+
+## Known: it crashes, hangs or stops serving
+
+| bugs | what happens | verdict | journal |
+| --- | --- | --- | --- |
+| KN63 | Reads stop for over 2 s in the checker's timed seeds. | not begun | [checker](../runs/checker.md) |
+| KN64 | On six nodes, one lost shard stops the others. | not begun | [p37-six-nodes-and-a-lost-shard](p37-six-nodes-and-a-lost-shard.md) |
+| KN65 | A voter on a full disk cannot catch up. | not begun | [voter-left-behind-on-a-full-disk](voter-left-behind-on-a-full-disk.md) |
+| KN66 | A torn segment on a full disk stopped all reads. | fixed | [DK7-one-file-keeps-a-cluster-down](DK7-one-file-keeps-a-cluster-down.md) |
+| KN67 | Most voters lose both files that say how far the log went. | not begun | [most-voters-lose-both-ends](most-voters-lose-both-ends.md) |
+| KN68 | With two zones, a dead voter keeps its vote. | not begun | [p62-one-vote-in-each-of-two-zones](p62-one-vote-in-each-of-two-zones.md) |
+| KN69 | After a cold start, the cluster waits for every node. | not begun | [absent-voters](../absent-voters.md) |
+| KN70 | A node's readiness misjudges whether it can be reached. | not begun | [I21-ready-means-reached](I21-ready-means-reached.md) |
+| KN71 | A retirement down to one zone keeps a damaged log. | not begun | [last-zone-keeps-a-damaged-replica](last-zone-keeps-a-damaged-replica.md) |
+| KN72 | An old disk without a shard's object orderings cannot be recovered. | not begun | [old-disk-recovered-without-its-hub](old-disk-recovered-without-its-hub.md) |
+| KN73 | Writes stall if a voter has no file descriptors. | not begun | [earlier-verdicts](earlier-verdicts.md) |
+| KN74 | An update of over 50 s gets no turn. | not begun | [replaced-tests](../replaced-tests.md) |
+| KN75 | A large update waits for a split, or stalls beside a silent zone. | not begun | [J51-large-update-stalls](J51-large-update-stalls.md) |
+| KN76 | After a purge, a delete can time out beside many loads. | not begun | [R6-delete-stores-erased-text](R6-delete-stores-erased-text.md) |
+| KN77 | An overruled entry keeps purges refused. | not begun | [replaced-tests](../replaced-tests.md) |
+| KN78 | A copy begins again, or never catches up. | not begun | [J59-copy-begins-again](J59-copy-begins-again.md) |
+| KN79 | A split doubles the memory of drops, and elections grow the log's state. | not begun | [R2-drops-behind-a-tag](R2-drops-behind-a-tag.md) |
+| KN80 | A node reached its budget once under huge request heads. | not begun | |
+| KN81 | A node with a lowered budget stops at a large commit. | not begun | |
+| KN82 | A node that could not record said that it was ready, and held up the administrator. | fixed | [LM8-one-reader-fills-the-disk](LM8-one-reader-fills-the-disk.md) |
+| KN160 | After a million drops, further ones get a 429. | not begun | [R2-drops-within-the-history](R2-drops-within-the-history.md) |
+| KN161 | Large pages of Parquet pass the loader's memory. | not begun | [US4-tables-load-wrong-cells](US4-tables-load-wrong-cells.md) |
+
+## Known: the rest
+
+| bugs | what happens | verdict | journal |
+| --- | --- | --- | --- |
+| KN84, KN95 | Star files harm large clusters. They are now off by default. | partly fixed | [star-files](../star-files.md) |
+| KN85 to KN88 | Extra replicas do harm at the full size. | not begun | [full-size](../runs/full-size.md) |
+| KN83, KN89 to KN94, KN96 to KN105 | These show only at scale or under overload. | not begun | [open](open.md) |
+| KN106 to KN121, KN163 | These break other promises, mostly by needless refusals or by their cost. | not begun | [open](open.md) |
+| KN162 | The manual said that no known issue loses data, which the README now corrects. A guide on damage is outdated. | partly fixed | [open](open.md) |
+| KN135 | The values that are sent to a `SERVICE` were never tried at real stores. | not begun | [terms-sent-to-a-service](../terms-sent-to-a-service.md) |
+| KN122 to KN134, KN136, KN164 to KN167 | Nobody has traced these leads. | not begun | [earlier-verdicts](earlier-verdicts.md) |
+| KN137 to KN155, KN168 to KN170 | These tests are unreliable, or were eased. | not begun | [replaced-tests](../replaced-tests.md) |

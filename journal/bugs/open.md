@@ -1,54 +1,109 @@
 # The open issues and their tests
 
-[The manual](../../docs/limits.md#known-issues) describes each issue for users. This list, from the start of version 0.3.0's last fixes, says where each is explained or shown.
-A script is in `tests/known_bugs/`, or in its `fixed/` once the issue has ended.
+Each row is one of the [README's known issues](../../README.md#known-issues), in the same order. [The verdicts](README.md) explain the ids.
+A test is expected to fail, and CI fails once it passes. A name that ends in `.py` is a script in `tests/known_bugs/`, and any other is a Rust test that must panic.
 
-| when | account or script |
-| --- | --- |
-| A limited token's update reads beside more hidden writes than the log remembers, or a hidden load of over 1,024 graphs. | [S18-conflicts-with-hidden-writes](S18-conflicts-with-hidden-writes.md) |
-| After a purge, one update deletes erased triples again, and is unusually large. | [R6-delete-stores-erased-text](R6-delete-stores-erased-text.md) |
-| On most of the commit log's machines at once, both files that say how far it went are damaged. | [most-voters-lose-both-ends](most-voters-lose-both-ends.md) |
-| A voter's disk has been full for more than a few MiB of writes, and then the leader is lost. | [voter-left-behind-on-a-full-disk](voter-left-behind-on-a-full-disk.md) |
-| A voter comes back to a trimmed log on a full disk, while a second zone is down. | [discarding-only-behind-the-base](../discarding-only-behind-the-base.md) |
-| All nodes lose power, and one voter has both a full disk and a torn last entry in its log. Or its note is damaged, and the disk has no room to mend that. | `torn-segment-on-a-full-disk.py` |
-| A node, the leader or a zone is lost while all cores are busy. | [i1-fault-on-busy-cores](i1-fault-on-busy-cores.md) |
-| All three replicas of a shard are lost, and their nodes are half of the voters. | [p37-six-nodes-and-a-lost-shard](p37-six-nodes-and-a-lost-shard.md) |
-| There are two zones with one voter each, and one dies. | [p62-one-vote-in-each-of-two-zones](p62-one-vote-in-each-of-two-zones.md) |
-| A client keeps over 32 KiB of requests pipelined on one connection for over half a minute. | [pipeline-that-fills-its-socket](pipeline-that-fills-its-socket.md) |
-| An old disk has lost all three object orderings of a shard, and has heard of a purge that erased a hub. | `R7-old-disk-without-an-object-side.py` |
-| A recovery keeps only one of a shard's nine or more replicas. | [slow-copying-after-a-recovery](slow-copying-after-a-recovery.md) |
-| A node that copies a shard restarts, or has no lender for ten minutes. | [J59-copy-begins-again](J59-copy-begins-again.md) |
-| Other programs keep a node's cores busy. | [J50-long-work-on-busy-cores](J50-long-work-on-busy-cores.md) |
-| A `SERVICE` stops at its limit on solutions, under an `ASK` or a `LIMIT` that needs fewer. | `J31-part-of-a-cut-answer-is-enough.py` |
-| A sort's longest keys come first in its scan. | `J81-longest-sort-keys-come-first.py` |
-| A write token's load is slow. | `J44-open-load-holds-up-a-purge.py` |
-| A form has over 16 KiB, and the OpenID provider is silent. | [S10-jwt-outlasts-the-timeout](S10-jwt-outlasts-the-timeout.md) |
-| Hundreds of clients keep the cores full. | [refused-before-a-second](refused-before-a-second.md) |
-| One client floods the cluster with several times its top rate, or sends dozens of huge queries to nodes that share a machine. | [others-refused-beside-hogs](others-refused-beside-hogs.md) |
-| A search names an unusual Lucene field in capitals, as in `GENE:abc`. | `field-in-capitals.py` |
-| A token that is limited to graphs sends a `LIMIT` or `ASK` over a huge product, or a huge pattern with an expression or with no subject that is in all its rows. | `huge-join-of-a-limited-token.py` |
-| A `SERVICE` is joined only on labels, numbers, dates or other typed values. | [terms-sent-to-a-service](../terms-sent-to-a-service.md) |
-| A cluster is retired down to one zone, whose only voter holds no replica or only second copies, and its commit log has damage that the scrub has not reached. | [last-zone-keeps-a-damaged-replica](last-zone-keeps-a-damaged-replica.md) |
-| In such a retirement, a node that stays restarts just after the others have lost their votes. | `alone/last-zone-restarts-as-the-others-leave.py` |
-| A recovery has rebuilt a subject side. | [hub-move-blocks-a-revert-on-a-rebuilt-side](hub-move-blocks-a-revert-on-a-rebuilt-side.md) |
-| The commit log's disks are full. | `backup-by-files-from-a-full-disk.py` |
-| A release has barely 90% of its graph's triples, and others keep inserting and deleting there. | `J80-release-at-the-limit.py` |
-| A backup by files runs. | `backup-by-files-holds-up-a-split.py`, `backup-by-files-reads-shared-files.py` |
-| A backup in N-Quads is taken up again. | `backup-in-n-quads-begins-anew.py` |
-| A large update or revert takes over 50 s. Or its token is limited to graphs, and it takes over 30 s, or works for seconds before its first changes, or loads and other large updates write what it reads. | `J49-long-update-gets-no-turn.py`, [J49-large-update-starves](J49-large-update-starves.md) |
-| An update that is too large for one record of the log comes during a split. | `J51-large-update-waits-for-a-split.py` |
-| Only one node of its zone has a new node's shards. | `copies-from-one-lender.py` |
-| The only voter of a newly added second zone dies while votes move. | `new-zone-loses-its-only-vote.py` |
-| A node restarts while another runs, but cannot dial out. | [I21-ready-means-reached](I21-ready-means-reached.md) |
-| The other zones' answers are suddenly a quarter of a second late. | [election-after-a-slow-spell](election-after-a-slow-spell.md) |
-| There are very many elections. | `J61-elections-grow-the-logs-state.py` |
-| A limited token's large update that has shrunk to a small one by its next attempt waits about 5 s for its own turn, as do other writers of what it reads. | [J49-large-update-starves](J49-large-update-starves.md) |
-| The workbench can take two seconds for a page of 600 rows. | [W9-long-page-freezes](W9-long-page-freezes.md) |
-| With 1,000 nodes on 40 machines, and TLS, a sudden 200 queries a second once left the commit log without a leader. The causes that were found on one machine are fixed, but 40 machines were not tried again. Prefer one node on each machine. | [thousand-nodes-again](../runs/thousand-nodes-again.md), [Y3-cold-connections](Y3-cold-connections.md) |
-| With `--band-literals`, and in clusters whose bands an earlier version set, literals have a band. When 399 large loads ran at once on machines of 2 cores, most failed at least once at the band for literals. Loaders now queue there, but that is untested at that size. A failed load adds no triple, and can be repeated. | [forty-billion-again](../runs/forty-billion-again.md#the-load) |
-| If connections between nodes take seconds to open, a query can wait for one or two. Beyond 4 s, it can get a 503 although every node is up. | [J69-slow-connections-stop-reads](J69-slow-connections-stop-reads.md) |
-| A node that gets only a few queries a second is slow to tell an overload. On 99 nodes the slowest 1% of answers took up to 3.6 s. With costly queries they took 22 s, and 429s outlasted the overload by over 3 s. | [overload-on-six-and-99](../runs/overload-on-six-and-99.md) |
-| Far beyond the top rate on shared cores, the slowest 1% of writes took up to 24 s. | [check-of-running-ahead](../runs/check-of-running-ahead.md) |
-| On full cores, a read of a lost shard once got a 429 in place of the 503 that names it. | [early-refusals](../early-refusals.md#a-lost-shard) |
-| Three slowed nodes among 300 can keep the slowest queries over their limit. | [slow-shards](../slow-shards.md#slowed-nodes-are-forgiven-too-soon) |
-| An update that is too large for one record of the log can stall for 15 s while a zone is silent. | [J51-large-update-stalls](J51-large-update-stalls.md) |
+There are two exceptions, since their outcome depends on the machine's speed. CI accepts any outcome of `I1-a-fault-on-busy-cores.py` and `J50-export-beside-busy-processes.py`, and does not run the scripts in `alone/` that are named here.
+Where a row or a part of it has no test, it says so.
+
+## Lost data and wrong answers
+
+| issue | bugs | tests and accounts |
+| --- | --- | --- |
+| A delete that compares language tags can remove too much. | KN19 | None: nobody has written one. [language-tags-in-deletes](../language-tags-in-deletes.md) |
+| A dump can displace the last good one. | KN16, KN17 | None: both are known only from reading. [dumps-replace](../dumps-replace.md) |
+| An update can store changed text from a `SERVICE`. | KN159 | None: it is known only from reading. |
+| A join with a `SERVICE` at Virtuoso can lose or invent rows. | OS1, OS2, KN28, KN135 | None yet. It comes with the fix. |
+| A delete against a missing graph can empty another one. | CL1, CL2, CL7, CN1, KN18 | None yet. It comes with the fix. |
+| A search can miss texts. | KN37, KN38 | `field-in-capitals.py`. KN38 has none, since it is known only from reading. [search-cuts-long-words](search-cuts-long-words.md) |
+| A write can be applied twice despite its `Idempotency-Key`. | KN25, KN26 | None is expected to fail: `idempotency_keys_stay_with_the_cluster_that_was_backed_up` asserts today's outcome. [workbench-sends-an-update-twice](workbench-sends-an-update-twice.md) |
+| `hexad recover --roll-back` can bring back a refused write. | KN24 | None, since it needs that version's binary. [J25-torn-note-brings-back-a-refused-write](J25-torn-note-brings-back-a-refused-write.md) |
+| A recovery can garble the list of commits. | KN44, KN46 | None: both are known only from reading. [recovery-names-positions](recovery-names-positions.md), [J28-recovery-loses-a-list-of-graphs](J28-recovery-loses-a-list-of-graphs.md) |
+
+## Secrets
+
+| issue | bugs | tests and accounts |
+| --- | --- | --- |
+| A secret can reach the wrong place. | AC8, AC9, KN56, KN60 | None yet. It comes with the fix. |
+| Protection can be lost in a restore or a recovery. | OP5, OR1 | None yet. It comes with the fix. |
+| A large update can store erased text again after a purge. | KN47 | None: nobody has written one for what is left. [R6-delete-stores-erased-text](R6-delete-stores-erased-text.md) |
+| A token that is limited to graphs can notice hidden writes. | KN48, KN51 | None: both are known only from reading. [S18-conflicts-with-hidden-writes](S18-conflicts-with-hidden-writes.md), [S19-order-of-joins](S19-order-of-joins.md) |
+| The audit can lack the last moment before a fault. | the rest of KN21 | None: nobody has written one. [audit-kept-like-data](../audit-kept-like-data.md) |
+| A foreign web page can time a query on a cluster without tokens. | KN59 | None: it is known only from reading. [m7-any-web-page-reads](m7-any-web-page-reads.md) |
+
+## Outages
+
+| issue | bugs | tests and accounts |
+| --- | --- | --- |
+| Copies in progress can disturb a cluster. | PL1 to PL3, PL5, PL6, PL8, PL9, LM4, KN85 to KN88 | None yet. It comes with the fix. |
+| On full cores, reads can stop for up to 12 s. | PK2, KN63, KN89 | `I1-a-fault-on-busy-cores.py`, `alone/PK2-overload-stops-a-reader.py`. [i1-fault-on-busy-cores](i1-fault-on-busy-cores.md), [check-of-running-ahead](../runs/check-of-running-ahead.md) |
+| Losing a zone during a bulk load can stop writes for 3.5 s. | PK1 | `PK1-writes-wait-for-a-lost-lender.py` |
+| Losing all three replicas of one shard can stop the other shards too. | KN64 | `on_six_nodes_a_lost_shard_leaves_the_other_in_service`. [p37-six-nodes-and-a-lost-shard](p37-six-nodes-and-a-lost-shard.md) |
+| A voter on a full disk cannot catch up. | KN65, KN73 | `a_voter_that_was_left_behind_on_a_full_disk_helps_to_replace_the_leader`, and none for KN73. [voter-left-behind-on-a-full-disk](voter-left-behind-on-a-full-disk.md), [discarding-only-behind-the-base](../discarding-only-behind-the-base.md) |
+| Damage on most voters at once stops the cluster. | KN67 | `most_voters_go_on_without_their_notes_and_any_copies`. [most-voters-lose-both-ends](most-voters-lose-both-ends.md) |
+| With only two zones, one dead voter can stop writes. | KN68 | `a_dead_voter_is_replaced_while_two_zones_have_one_vote_each`, `new-zone-loses-its-only-vote.py`. [p62-one-vote-in-each-of-two-zones](p62-one-vote-in-each-of-two-zones.md) |
+| Retiring a cluster down to one zone is fragile. | KN71 | `alone/last-zone-restarts-as-the-others-leave.py`, and none for the damage. [last-zone-keeps-a-damaged-replica](last-zone-keeps-a-damaged-replica.md) |
+| A node's readiness can mislead. | KN70 | `KN70-unreachable-node-stays-ready.py` for the second half. The first is known only from reading. [I21-ready-means-reached](I21-ready-means-reached.md) |
+| A slow network can look like a fault. | KN92, KN101 | `no_election_comes_of_answers_that_are_late_once`, and none for KN101. [election-after-a-slow-spell](election-after-a-slow-spell.md), [J69-slow-connections-stop-reads](J69-slow-connections-stop-reads.md) |
+| A node does not start if it cannot read the notes of a recovery. | the rest of DK3 | None: nobody has written one. [DK7-one-file-keeps-a-cluster-down](DK7-one-file-keeps-a-cluster-down.md) |
+
+## Overload and very large clusters
+
+| issue | bugs | tests and accounts |
+| --- | --- | --- |
+| A wide cluster is slow to notice an overload. | LM9, KN90, KN98 | `alone/LM9-wide-cluster-times-out.py`. [overload-on-six-and-99](../runs/overload-on-six-and-99.md) |
+| Overload costs more than it should. | KN96, KN97 | `no_query_is_refused_until_some_wait_for_a_second`, and `scripts/overload --faults all`, which CI does not run. [others-refused-beside-hogs](others-refused-beside-hogs.md), [refused-before-a-second](refused-before-a-second.md), [early-refusals](../early-refusals.md) |
+| Busy or slow machines hold up long work. | KN83, KN91, KN95, KN99, KN100, KN102 to KN104 | `J50-export-beside-busy-processes.py`. The rest showed only on hundreds of nodes or in long runs. [J50-long-work-on-busy-cores](J50-long-work-on-busy-cores.md), [slow-shards](../slow-shards.md), [thousand-nodes-again](../runs/thousand-nodes-again.md), [Y3-cold-connections](Y3-cold-connections.md) |
+| Hundreds of large loads slow a cluster down. | KN93, KN94 | None: it takes hundreds of millions of triples. [wide-merges](../wide-merges.md), [forty-billion-again](../runs/forty-billion-again.md) |
+| Copying a shard can be slow, or never end. | KN78, KN105 | `copies-from-one-lender.py`, `nine_larger_replicas_are_back_in_time_after_a_recovery_that_kept_one`, and none for KN78. [J59-copy-begins-again](J59-copy-begins-again.md), [slow-copying-after-a-recovery](slow-copying-after-a-recovery.md) |
+| Memory can pass its limit. | KN161, KN79, KN80 | `KN161-large-page-of-parquet.py`, `J61-elections-grow-the-logs-state.py`. The split is known only from reading, and KN80 showed once. |
+
+## Requests that fail needlessly
+
+| issue | bugs | tests and accounts |
+| --- | --- | --- |
+| An update can keep getting a 409 beside other writers. | WL1, WL2, KN52, KN74 | `WL1-one-turn-for-the-whole-cluster.py`, `WL2-smaller-update-gets-no-turn.py`, `J49-long-update-gets-no-turn.py`. [J49-large-update-starves](J49-large-update-starves.md) |
+| A slow update can get a 409 for writes that it does not read. | WL3 | `WL3-conflict-with-unrelated-writes.py` |
+| A large update can get a 503 although nothing is down. | RC1, KN75, KN76 | `RC1-large-update-out-of-time.py`, `J51-large-update-waits-for-a-split.py`. The stall has none, and KN76 is known only from reading. [J51-large-update-stalls](J51-large-update-stalls.md) |
+| A sound update can get the 400 for a missing source. | KN109 | None is expected to fail: the tests of the rules assert these refusals. [needless-refusals](../runs/needless-refusals.md) |
+| A `LIMIT` can make a query time out. | EN3, KN107, KN108 | `EN3-limit-turns-a-seek-into-a-timeout.py`, `KN107-first-page-of-computed-values.py`, `huge-join-of-a-limited-token.py` |
+| Some queries are refused although they would fit. | KN111, KN112 | `J81-longest-sort-keys-come-first.py`. KN112 has none, since it needs the real ontology. [reasoning](../reasoning.md) |
+| A search for a list of some 300 names or more can get a 400. | CL4 | `CL4-search-for-a-long-list.py`. [EN2-two-names-in-one-search](EN2-two-names-in-one-search.md) |
+| A `SERVICE` can be slow or refused. | KN110 | `J31-part-of-a-cut-answer-is-enough.py`. [terms-sent-to-a-service](../terms-sent-to-a-service.md) |
+| A `SERVICE` fails at some endpoints. | OS10, I27v, RC4 | None yet. It comes with the fix. |
+| A keyed write can get a 504 in place of its outcome. | KN116 | `a_pipeline_that_keeps_its_socket_full_does_not_keep_the_date_of_its_first_request`. [pipeline-that-fills-its-socket](pipeline-that-fills-its-socket.md) |
+| Some sound JWTs get a 401. | I28v, CN2, CN4 | `I28v-jwt-that-names-ed25519.py`. The others come with their fix. |
+| A `timeout` in a form of over 16 KiB is read late. | KN117 | `S10-timeout-in-a-long-form.py`. [S10-jwt-outlasts-the-timeout](S10-jwt-outlasts-the-timeout.md) |
+| `/mcp` and the workbench have rough edges. | KN117, CN3 | `KN117-construct-through-mcp-runs-to-its-end.py`. The drawing depends on the machine's speed. [W9-long-page-freezes](W9-long-page-freezes.md) |
+
+## The operator's commands
+
+| issue | bugs | tests and accounts |
+| --- | --- | --- |
+| Some commits cannot be reverted. | RC2, KN115 | `RC2-old-write-with-a-hub-is-not-reverted.py`, `only_clients_writes_are_in_the_way_of_a_revert_on_a_rebuilt_subject_side`. [hub-move-blocks-a-revert-on-a-rebuilt-side](hub-move-blocks-a-revert-on-a-rebuilt-side.md) |
+| An old disk cannot always be recovered alone. | KN72 | `R7-old-disk-without-an-object-side.py` |
+| Two commands misjudge absent nodes. | OR2, OR3 | None yet. It comes with the fix. |
+| A restore can ask for `--at` needlessly. | OP4 | None, since it needs two backups by files that version 0.2.0 wrote, and the repository has neither those nor that binary. |
+| A backup by files has costs. | KN113 | The four scripts `backup-*.py` |
+| Loads and purges can wait for long. | KN53, KN114 | `J44-open-load-holds-up-a-purge.py`, `J80-release-at-the-limit.py` |
+| A purge can be refused after a restart of all nodes. | KN77 | None: nobody has written one. [replaced-tests](../replaced-tests.md) |
+| Some mistakes get a poor error, or none. | CL6, I32v, I25v | `CL6-dump-named-as-another-format.py`, `I32v-pointer-of-git-lfs.py`, `I25v-nodes-lack-a-buckets-authority.py` |
+
+## Not in the README
+
+The other rows of [the verdicts](README.md) that nobody has begun are of three kinds, and most have no test that is expected to fail.
+
+- No system can detect some, and [the limits](../../docs/limits.md#what-no-system-can-detect) and [the promises](../../docs/promises.md#what-no-node-can-detect) describe them. Three have a test that must panic: `a_write_that_is_cut_off_all_its_voters_without_a_trace_is_reported_as_lost`, `a_recovered_voter_that_is_cut_off_does_not_answer_without_later_writes` and `a_file_whose_writer_has_closed_it_for_a_while_replaces_nothing`.
+- The manual or a crate's guide describes some as hexad's behaviour, such as the sampled schema. Nobody has judged anew whether they break a promise.
+- The leads and the faults of tests have not been traced to a bug of hexad. Nor have the small remarks of KN120.
+
+## What was seen in runs
+
+- When a node, the leader or a zone was lost on full, shared cores, reads stopped for up to 11 s, and once for 12 s in a shortened run. With many times more work than cores, a small load took a minute, and writes 24 s.
+- At three times the top rate, a refusal took up to 0.4 s. Beside one client's flood, others' short queries took up to 0.6 s on six nodes, and 3 s on 99.
+- In an overload on 99 nodes, the slowest 1% of answers took up to 3.6 s, or 22 s with costly queries. The 429s outlasted the overload by over 3 s.
+- After hundreds of large loads, merging took about five minutes for 300 million triples on 2 cores.
+- With a band for literals, most of 399 large loads at once failed at first. Loaders now queue there, which is untested at that size.
+- With 1,000 nodes on 40 machines, sudden traffic once left the commit log without a leader. It still caused errors while the nodes worked through a load.
+- A limited token's large update waits about 5 s for its own turn if a retry has made it small.
+- A purge has been run on 32 million triples at most.

@@ -1,6 +1,6 @@
 # A voter with a torn segment cannot start on a full disk
 
-Status: open
+Status: fixed after version 0.3.0, [with its relatives](DK7-one-file-keeps-a-cluster-down.md)
 
 Found by: the tester of the fix for a torn note on a full disk, on real processes.
 
@@ -8,6 +8,6 @@ Found by: the tester of the fix for a torn note on a full disk, on real processe
 
 **Cause,** by reading. The segment is set aside under a second name, and must stay as it is. So the start writes the ballot, the segment and the note as new files. A cold start waits for every voter.
 
-**No fix was tried.** To cut the segment in place would destroy bytes that may be a damaged entry, which a start otherwise never does.
+**No fix was tried at first.** To cut the segment in place would destroy bytes that may be a damaged entry, which a start otherwise never does.
 
-**Test.** [torn-segment-on-a-full-disk.py](../../tests/known_bugs/torn-segment-on-a-full-disk.py), which is expected to fail.
+**Test.** [torn-segment-on-a-full-disk.py](../../tests/known_bugs/fixed/torn-segment-on-a-full-disk.py), which must now pass.

@@ -3,11 +3,11 @@
 Of the 286 promises of 1e4bca27, three independent tests of 056c5d77 broke 21, and saw 131 hold. A developer then ran 113 more on de77e613. 21 were not checked then; [the last checks](last-checks-of-format-16.md) cover nine of those.
 Numbers below P401 are those of [the checker's list](../../crates/checker/PROMISES.md). The others come from a review of that commit's documents.
 
-"Held" means only that these runs did not break it. [The known issues](../../docs/limits.md#known-issues) were not sought again, and break several that held here, such as P16, P30, P31, P53, P63, P91, P99 and P150.
+"Held" means only that these runs did not break it. [The known issues](../../README.md#known-issues) were not sought again, and break several that held here, such as P16, P30, P31, P53, P63, P91, P99 and P150.
 
 ## Broken on 056c5d77
 
-[The list of bugs](../bugs/README.md) says which have been fixed since.
+[The list of bugs](../bugs/earlier-verdicts.md) says which have been fixed since.
 
 | found by the test of | promises | how |
 | --- | --- | --- |
