@@ -297,6 +297,7 @@ const checks = {
     await run(page, TWINS.replace("Twin", "Sibling"));
     await outcome(page, "n=0");
     await page.selectOption("#infer", "true");
+    await page.fill("#axioms", "default");
     await page.click("#plan");
     await outcome(page, "OnlyChild");
     await page.click(`${TAB} .yasqe_share`);
