@@ -90,3 +90,13 @@ fn a_dump_keeps_one_whose_values_were_edited() {
     fs::write(path, fs::read_to_string(path).unwrap().replace("<urn:a>", "<urn:b>")).unwrap();
     assert_eq!([dump_keeps(&cluster, path), dump_keeps(&cluster, path)], [true, false]);
 }
+
+#[test]
+fn a_dump_keeps_one_of_which_most_has_been_deleted() {
+    let (cluster, folder) = (Cluster::start(1), tempfile::tempdir().unwrap());
+    let path = &folder.path().join("all.nq");
+    (1..=5).for_each(|value| _ = write(&cluster, value));
+    assert!(!dump_keeps(&cluster, path));
+    cluster.update(1, "DELETE DATA { <urn:a> <urn:p> 1, 2, 3 }").ok();
+    assert_eq!([dump_keeps(&cluster, path), dump_keeps(&cluster, path)], [true, false]);
+}

@@ -164,11 +164,14 @@ fn stands_in_for(new: &Exported, timeline: &Timeline, old: &Path) -> Result<(), 
         Some(DumpHead { is_empty: true, .. }) => Ok(()),
         Some(_) if new.quads == 0 => Err("a dump with data, and the new one is empty"),
         Some(DumpHead { commit: None, .. }) => Err("a dump that does not name its commit"),
-        Some(_) if !is_unchanged(old).unwrap_or(false) => {
-            Err("a dump that has been edited, added to or cut, or that has no checksum")
-        }
-        Some(DumpHead { commit: Some(commit), .. }) if timeline.leads_through(commit, new.commit) => Ok(()),
-        Some(_) => Err("a dump of another cluster, or of a commit that the new one lacks"),
+        Some(DumpHead { commit: Some(commit), .. }) => match quads_if_unchanged(old) {
+            Ok(None) | Err(_) => Err("a dump that has been edited, added to or cut, or that has no checksum"),
+            Ok(Some(quads)) if new.quads < quads.div_ceil(2) => {
+                Err("a dump with over twice the quads of the new one")
+            }
+            Ok(Some(_)) if timeline.leads_through(commit, new.commit) => Ok(()),
+            Ok(Some(_)) => Err("a dump of another cluster, or of a commit that the new one lacks"),
+        },
     }
 }
 
@@ -177,8 +180,8 @@ fn with_line(checksum: u64, line: &[u8]) -> u64 {
     checksum.wrapping_add(xxh3_64(line))
 }
 
-/// Whether its last two lines fit all the others. The commit says nothing of what was done to a dump afterwards.
-fn is_unchanged(path: &Path) -> io::Result<bool> {
+/// `None` unless its last two lines fit all the others. The commit says nothing of what was done to a dump afterwards.
+fn quads_if_unchanged(path: &Path) -> io::Result<Option<u64>> {
     let mut text = BufReader::new(decompress(&path.to_string_lossy(), File::open(path)?, WINDOW_BYTES_MAX)?);
     let (mut count, mut checksum) = (0u64, 0);
     let [mut last_but_one, mut last, mut line] = [const { Vec::new() }; 3];
@@ -190,8 +193,9 @@ fn is_unchanged(path: &Path) -> io::Result<bool> {
         (last_but_one, last, line) = (last, line, last_but_one);
         line.clear();
     }
-    Ok(last_but_one == dump_checksum(checksum).as_bytes()
-        && last == dump_ends(count.saturating_sub(4)).as_bytes())
+    let quads = count.saturating_sub(4);
+    Ok((last_but_one == dump_checksum(checksum).as_bytes() && last == dump_ends(quads).as_bytes())
+        .then_some(quads))
 }
 
 /// `None` if the file is no dump, or cannot be read.
