@@ -260,6 +260,22 @@ fn a_graph_that_it_may_only_write_shows_nothing_and_keeps_its_guards() {
 }
 
 #[test]
+fn a_graph_that_it_may_only_write_is_a_missing_source_even_if_the_update_writes_to_it() {
+    let site = Site::start(|builder| builder);
+    site.insert("GRAPH <urn:genes> { <urn:s> <urn:p> 1 } GRAPH <urn:lab> { <urn:s> <urn:keep> true }");
+    let token = site
+        .token("lab", "--role=write --read-graph=urn:genes --write-graph=urn:genes --write-graph=urn:lab");
+    let (delete, fill) =
+        ("DELETE { GRAPH <urn:genes> { ?s ?p ?o } }", "{ GRAPH <urn:lab> { <urn:s> <urn:keep> true } }");
+    let clause = "WHERE { GRAPH <urn:genes> { ?s ?p ?o } FILTER NOT EXISTS { GRAPH <urn:lab> { ?s <urn:keep> true } } }";
+    for text in
+        [format!("INSERT DATA {fill} ; {delete} {clause}"), format!("{delete} INSERT {fill} {clause}")]
+    {
+        assert_eq!(site.update(&token, &text).status, 400, "{text}");
+    }
+}
+
+#[test]
 fn a_load_keeps_to_the_tokens_graphs_and_sees_no_dictionary() {
     let site = Site::start(|builder| builder);
     let curator = site.token("curator", CURATOR);

@@ -331,6 +331,8 @@ fn assert_table_holds(cluster: &Cluster) {
         ("DRAIN", "DELETE { ?s ?p ?o } FILL WHERE { ?s ?p ?o }"),
         ("FILL", "INSERT { GRAPH :g { ?s ?p ?o } }"),
         ("REWRITE", "DELETE { ?s ?p ?o } INSERT { ?s ?p ?n } WHERE { ?s ?p ?o BIND(?o + 10 AS ?n) }"),
+        ("PRUNE", "DELETE { GRAPH :g { ?s ?p ?o } } WHERE { GRAPH :g { ?s ?p ?o }"),
+        ("LACKED", "FILTER NOT EXISTS { GRAPH ?x { ?s ?p ?o } }"),
         ("FAIL", "LOAD SILENT :missing INTO GRAPH"),
         (
             "TRIM",

@@ -1,16 +1,20 @@
 //! What an update's operations were to read and to fill, and what of that has gone wrong. See [`losses`](super::losses).
 
+use hexad_model::{Id, Result};
 use hexad_sparql::operands;
 use rustc_hash::{FxHashMap, FxHashSet};
 use spargebra::algebra::{
     AggregateExpression, Expression, GraphPattern, GraphTarget, OrderExpression, QueryDataset,
 };
 use spargebra::term::{
-    GraphName, GraphNamePattern, GroundQuadPattern, GroundTerm, NamedNode, NamedNodePattern, Quad,
-    QuadPattern, Variable,
+    GraphName, GraphNamePattern, GroundQuadPattern, NamedNode, NamedNodePattern, Quad, QuadPattern, Variable,
 };
 
+use super::attempt::any_triple_of;
 use super::changes::Changes;
+use super::graph_variables::{Unfound, unfound};
+use super::reads::{Graphs, Read, reads_of};
+use super::view::View;
 
 #[derive(Default)]
 pub(super) struct Sources {
@@ -48,27 +52,50 @@ impl Sources {
         }
     }
 
-    /// For a `DELETE/INSERT` that is about to run after the `changes`.
-    pub fn note_operation(
+    /// For a `DELETE/INSERT` that is about to run on the `view`, after the `changes`.
+    pub async fn note_operation(
         &mut self,
         (delete, insert): (&[GroundQuadPattern], &[QuadPattern]),
         clause: &Clause<'_>,
+        view: &View<'_>,
         changes: &mut Changes,
-    ) {
+    ) -> Result<()> {
         let filled = || insert.iter().map(|quad| &quad.graph_name);
         let written = FxHashSet::from_iter(delete.iter().map(|quad| &quad.graph_name).chain(filled()));
         if let Some(variable) = clause.variables.first() {
             self.doubt.get_or_insert_with(|| format!("GRAPH {variable} may have missed a graph"));
         }
-        let is_variable_written = |it: &Variable| written.contains(&GraphNamePattern::Variable(it.clone()));
-        if let Some(graph) = clause.first_outside_dataset(is_variable_written) {
-            self.note_missing(|| format!("USING or USING NAMED leaves out {}", in_words(&graph)));
+        // Each with whether the dataset has it.
+        let mut read = Vec::from_iter(clause.graphs());
+        let sources = Vec::from_iter(
+            clause.variables.iter().filter(|&&it| !written.contains(&GraphNamePattern::Variable(it.clone()))),
+        );
+        if !sources.is_empty() && self.missing.is_none() {
+            read.extend(clause.using_named().into_iter().flatten().map(|iri| (iri.clone().into(), true)));
+            // Any earlier change may decide whether a graph exists, and the clause's own view has only those that it reads.
+            let whole_view = match changes.inserts.is_empty() && changes.deletes.is_empty() {
+                true => None,
+                false => view.reopened(clause.using, &reads_of_all(), changes).await?,
+            };
+            for variable in sources {
+                for unfound in unfound(whole_view.as_ref().unwrap_or(view), clause.pattern, variable).await? {
+                    match unfound {
+                        Unfound::Graph(iri) => read.push(clause.named(&iri)),
+                        Unfound::Other(what) => self.note_missing(|| what),
+                    }
+                }
+            }
         }
         // Which graphs a variable has named shows only in the changes.
-        let mut inserted_graphs = None;
-        for (graph, variable) in clause.graphs() {
-            let is_written = written.contains(&GraphNamePattern::from(graph.clone()))
-                || variable.is_some_and(is_variable_written);
+        let (mut inserted_graphs, mut deleted_graphs) = (None, None);
+        for (graph, is_in_dataset) in read {
+            // The clause cannot see a triple of these, whatever the request writes to them.
+            if !is_in_dataset {
+                self.note_missing(|| format!("USING or USING NAMED leaves out {}", in_words(&graph)));
+            } else if !view.may_read(&graph) {
+                self.note_missing(|| has_no_triple(&graph));
+            }
+            let is_written = written.contains(&GraphNamePattern::from(graph.clone()));
             let (target, cleared_at) = (GraphTarget::from(graph.clone()), last(&self.cleared, &graph));
             if is_written || self.filled.get(&target).max(self.present.get(&target)).copied() > cleared_at {
                 continue;
@@ -80,13 +107,24 @@ impl Sources {
                     continue;
                 }
             }
-            match cleared_at {
-                Some(_) => self.note_missing(|| has_no_triple(&graph)),
-                None => _ = self.unchecked.insert(graph),
+            let deleted = deleted_graphs
+                .get_or_insert_with(|| FxHashSet::from_iter(changes.deletes.iter().map(|it| it.graph)));
+            let has_deletes = !deleted.is_empty()
+                && deleted.contains(&match &graph {
+                    GraphName::NamedNode(iri) => changes.id(iri),
+                    GraphName::DefaultGraph => Id::DEFAULT_GRAPH,
+                });
+            if cleared_at.is_some()
+                || has_deletes && self.missing.is_none() && is_emptied(&graph, view, changes).await?
+            {
+                self.note_missing(|| has_no_triple(&graph));
+            } else {
+                self.unchecked.insert(graph);
             }
         }
         self.clock += 1;
         self.filled.extend(filled().map(|graph| (target_of(graph), self.clock)));
+        Ok(())
     }
 
     pub fn note_idle_insert(&mut self, clause: &Clause<'_>) {
@@ -110,6 +148,24 @@ impl Sources {
     pub fn clear_count(&self) -> usize {
         self.cleared.len()
     }
+}
+
+fn reads_of_all() -> [Read; 2] {
+    [Graphs::Default, Graphs::AnyNamed].map(|graphs| Read {
+        subject: None,
+        predicate: None,
+        object: None,
+        graphs,
+        narrowed: None,
+        is_written: true,
+    })
+}
+
+/// Whether `graph` has no triple after the `changes`, as far as they can be looked through.
+async fn is_emptied(graph: &GraphName, view: &View<'_>, changes: &mut Changes) -> Result<bool> {
+    let pattern = any_triple_of(graph);
+    let Some(view) = view.reopened(None, &reads_of(&pattern, None), changes).await? else { return Ok(false) };
+    Ok(view.probing().select(&pattern, &[], true, Some(1)).await?.rows() == 0)
 }
 
 /// The latest of the `times` of those targets that cover `graph`.
@@ -140,140 +196,105 @@ pub(super) fn has_no_triple(graph: &GraphName) -> String {
 }
 
 /// The graphs that the text of a `WHERE` clause names.
-#[derive(Default)]
 pub(super) struct Clause<'a> {
+    pattern: &'a GraphPattern,
     using: Option<&'a QueryDataset>,
     reads_default: bool,
     /// What follows a `GRAPH`.
     names: Vec<&'a NamedNode>,
     variables: Vec<&'a Variable>,
-    /// The IRIs that `VALUES`, `BIND`, or a `FILTER` with `=` or `IN` give to any variable.
-    values: Vec<(&'a Variable, &'a NamedNode)>,
 }
 
 impl<'a> Clause<'a> {
     pub fn new(pattern: &'a GraphPattern, using: Option<&'a QueryDataset>) -> Self {
-        let mut clause = Self { using, ..Self::default() };
+        let mut clause =
+            Self { pattern, using, reads_default: false, names: Vec::new(), variables: Vec::new() };
         clause.add_pattern(pattern, false);
-        let variables = FxHashSet::from_iter(clause.variables.iter().copied());
-        clause.values.retain(|(variable, _)| variables.contains(variable));
         clause
     }
 
-    /// Each with the variable that stands for it, if any.
-    fn graphs(&self) -> impl Iterator<Item = (GraphName, Option<&'a Variable>)> {
-        let real_default = (self.reads_default && self.using.is_none()).then_some(GraphName::DefaultGraph);
-        let default = self.using.filter(|_| self.reads_default).into_iter().flat_map(|it| &it.default);
-        let named = self.variables.first().into_iter().flat_map(|&variable| {
-            self.using
-                .into_iter()
-                .flat_map(|it| it.named.iter().flatten())
-                .map(move |iri| (iri, Some(variable)))
-        });
-        let values = self.values.iter().map(|&(variable, iri)| (iri, Some(variable)));
-        let iris =
-            self.names.iter().copied().chain(default).map(|iri| (iri, None)).chain(values).chain(named);
-        iris.map(|(iri, variable)| (iri.clone().into(), variable)).chain(real_default.map(|it| (it, None)))
+    fn using_named(&self) -> Option<&'a [NamedNode]> {
+        self.using?.named.as_deref()
     }
 
-    /// A graph that it reads and cannot see. The values of a variable that `is_written` do not count.
-    fn first_outside_dataset(&self, is_written: impl Fn(&Variable) -> bool) -> Option<GraphName> {
-        let using = self.using?;
-        if self.reads_default && using.default.is_empty() {
-            return Some(GraphName::DefaultGraph);
-        }
-        let named = FxHashSet::from_iter(using.named.as_ref()?);
-        let values = self.values.iter().filter(|(variable, _)| !is_written(variable)).map(|&(_, iri)| iri);
-        self.names
-            .iter()
-            .copied()
-            .chain(values)
-            .find(|iri| !named.contains(iri))
-            .map(|iri| iri.clone().into())
+    /// A named graph, with whether the dataset has it.
+    fn named(&self, iri: &NamedNode) -> (GraphName, bool) {
+        (iri.clone().into(), self.using_named().is_none_or(|named| named.contains(iri)))
     }
 
-    fn add_pattern(&mut self, pattern: &'a GraphPattern, is_in_graph: bool) {
-        use GraphPattern as P;
-        let mut expressions = Vec::new();
-        let parts: &[&GraphPattern] = match pattern {
-            P::Bgp { patterns } if patterns.is_empty() => &[],
-            P::Bgp { .. } | P::Path { .. } => return self.reads_default |= !is_in_graph,
-            P::Service { .. } => &[],
-            P::Graph { name, inner } => {
+    /// Those that it reads by name, each with whether the dataset has it.
+    fn graphs(&self) -> impl Iterator<Item = (GraphName, bool)> {
+        let default = match self.using {
+            _ if !self.reads_default => Vec::new(),
+            Some(using) if !using.default.is_empty() => {
+                using.default.iter().map(|iri| (iri.clone().into(), true)).collect()
+            }
+            using => vec![(GraphName::DefaultGraph, using.is_none())],
+        };
+        self.names.iter().map(|iri| self.named(iri)).chain(default)
+    }
+
+    fn add_pattern(&mut self, pattern: &'a GraphPattern, mut is_in_graph: bool) {
+        match pattern {
+            GraphPattern::Bgp { patterns } if patterns.is_empty() => {}
+            GraphPattern::Bgp { .. } | GraphPattern::Path { .. } => self.reads_default |= !is_in_graph,
+            GraphPattern::Graph { name, .. } => {
+                is_in_graph = true;
                 match name {
                     NamedNodePattern::NamedNode(iri) => self.names.push(iri),
+                    NamedNodePattern::Variable(variable) if self.variables.contains(&variable) => {}
                     NamedNodePattern::Variable(variable) => self.variables.push(variable),
                 }
-                return self.add_pattern(inner, true);
-            }
-            P::Values { variables, bindings } => {
-                for (variable, value) in bindings.iter().flat_map(|row| variables.iter().zip(row)) {
-                    if let Some(GroundTerm::NamedNode(iri)) = value {
-                        self.values.push((variable, iri));
-                    }
-                }
-                &[]
-            }
-            P::Join { left, right } | P::Union { left, right } | P::Minus { left, right } => &[left, right],
-            P::LeftJoin { left, right, expression } => {
-                expression.iter().for_each(|it| self.add_equalities(it));
-                expressions.extend(expression);
-                &[left, right]
-            }
-            P::Filter { expr, inner } => {
-                self.add_equalities(expr);
-                expressions.push(expr);
-                &[inner]
-            }
-            P::Extend { inner, variable, expression } => {
-                if let Expression::NamedNode(iri) = expression {
-                    self.values.push((variable, iri));
-                }
-                expressions.push(expression);
-                &[inner]
-            }
-            P::OrderBy { inner, expression } => {
-                expressions.extend(
-                    expression.iter().map(|(OrderExpression::Asc(it) | OrderExpression::Desc(it))| it),
-                );
-                &[inner]
-            }
-            P::Group { inner, aggregates, .. } => {
-                expressions.extend(aggregates.iter().filter_map(|(_, aggregate)| match aggregate {
-                    AggregateExpression::FunctionCall { expr, .. } => Some(expr),
-                    AggregateExpression::CountSolutions { .. } => None,
-                }));
-                &[inner]
-            }
-            P::Project { inner, .. }
-            | P::Distinct { inner }
-            | P::Reduced { inner }
-            | P::Slice { inner, .. } => &[inner],
-        };
-        parts.iter().for_each(|part| self.add_pattern(part, is_in_graph));
-        while let Some(expression) = expressions.pop() {
-            match expression {
-                Expression::Exists(pattern) => self.add_pattern(pattern, is_in_graph),
-                _ => expressions.extend(operands(expression)),
-            }
-        }
-    }
-
-    fn add_equalities(&mut self, filter: &'a Expression) {
-        let mut add = |left: &'a Expression, right: &'a Expression| {
-            if let (Expression::Variable(variable), Expression::NamedNode(iri))
-            | (Expression::NamedNode(iri), Expression::Variable(variable)) = (left, right)
-            {
-                self.values.push((variable, iri));
-            }
-        };
-        match filter {
-            Expression::Equal(left, right) | Expression::SameTerm(left, right) => add(left, right),
-            Expression::In(left, list) => list.iter().for_each(|right| add(left, right)),
-            Expression::And(left, right) | Expression::Or(left, right) => {
-                [left, right].into_iter().for_each(|side| self.add_equalities(side));
             }
             _ => {}
         }
+        let (children, tests) = parts_of(pattern);
+        children.into_iter().chain(tests).for_each(|part| self.add_pattern(part, is_in_graph));
     }
+}
+
+/// Whether `pattern` has a `GRAPH` whose name `is_sought`.
+pub(super) fn has_graph(pattern: &GraphPattern, is_sought: &dyn Fn(&NamedNodePattern) -> bool) -> bool {
+    let (children, tests) = parts_of(pattern);
+    matches!(pattern, GraphPattern::Graph { name, .. } if is_sought(name))
+        || children.into_iter().chain(tests).any(|part| has_graph(part, is_sought))
+}
+
+/// The patterns that are evaluated here for `pattern`: its operands, and those of the `EXISTS` in its own expressions.
+pub(super) fn parts_of(pattern: &GraphPattern) -> (Vec<&GraphPattern>, Vec<&GraphPattern>) {
+    use GraphPattern as P;
+    let (children, mut expressions): (Vec<&P>, Vec<&Expression>) = match pattern {
+        P::Bgp { .. } | P::Path { .. } | P::Values { .. } | P::Service { .. } => (vec![], vec![]),
+        P::Join { left, right } | P::Union { left, right } | P::Minus { left, right } => {
+            (vec![left, right], vec![])
+        }
+        P::LeftJoin { left, right, expression } => (vec![left, right], expression.iter().collect()),
+        P::Filter { expr: expression, inner } | P::Extend { inner, expression, .. } => {
+            (vec![inner], vec![expression])
+        }
+        P::OrderBy { inner, expression } => {
+            let keys = expression.iter().map(|(OrderExpression::Asc(it) | OrderExpression::Desc(it))| it);
+            (vec![inner], keys.collect())
+        }
+        P::Group { inner, aggregates, .. } => {
+            let arguments = aggregates.iter().filter_map(|(_, aggregate)| match aggregate {
+                AggregateExpression::FunctionCall { expr, .. } => Some(expr),
+                AggregateExpression::CountSolutions { .. } => None,
+            });
+            (vec![inner], arguments.collect())
+        }
+        P::Graph { inner, .. }
+        | P::Project { inner, .. }
+        | P::Distinct { inner }
+        | P::Reduced { inner }
+        | P::Slice { inner, .. } => (vec![inner], vec![]),
+    };
+    let mut tests = Vec::new();
+    while let Some(expression) = expressions.pop() {
+        match expression {
+            Expression::Exists(pattern) => tests.push(&**pattern),
+            _ => expressions.extend(operands(expression)),
+        }
+    }
+    (children, tests)
 }

@@ -13,11 +13,11 @@ use oxiri::Iri;
 use rustc_hash::FxHashMap;
 use spargebra::Query;
 use spargebra::algebra::{GraphPattern, QueryDataset};
-use spargebra::term::Variable;
+use spargebra::term::{GraphName, Variable};
 
 use super::changes::{Allowance, Changes};
 use super::reads::{Domain, End, Graphs, Read};
-use super::{UpdateRequest, rights};
+use super::{UpdateRequest, graph_name, rights};
 use crate::inference::Reader;
 use crate::{
     Answer, AnswerSink, Explain, Node, Placeholders, QueryRequest, ReadScope, SnapshotChoice, Statement,
@@ -91,6 +91,23 @@ impl<'a> View<'a> {
 
     pub fn commit(&self) -> Commit {
         self.at.commit
+    }
+
+    pub fn may_read(&self, graph: &GraphName) -> bool {
+        self.request.rights.read.allows(graph_name(graph))
+    }
+
+    /// A view for other queries of the same operation. `None` if the `changes` are too large for that.
+    pub async fn reopened<'b>(
+        &'b self,
+        dataset: Option<&'b QueryDataset>,
+        reads: &[Read],
+        changes: &mut Changes,
+    ) -> Result<Option<View<'b>>> {
+        match View::open(self.node, self.request, dataset, reads, changes).await {
+            Err(Error::OverBudget(_)) => Ok(None),
+            view => Ok(Some(view?.with_base(self.base_iri))),
+        }
     }
 
     /// The solutions of `pattern`, in memory.

@@ -22,15 +22,15 @@ pub enum Verdict {
     BreaksSecondRule,
 }
 
-/// The manual leaves the first case open. In the others, hexad departs from its words.
+/// The manual or this model leaves the first and the third case open. In the others, hexad departs from its words.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Doubt {
     /// A clause reads an empty graph that only a template with `GRAPH ?g` could write to.
     VariableTarget,
     /// A clause reads a graph that the request writes to, but that `USING` leaves out. hexad refuses.
     LeftOutTarget,
-    /// An empty graph follows `USING` or `WITH`, but no triple pattern is outside a `GRAPH`. hexad commits.
-    UnusedDefault,
+    /// Which graphs `GRAPH ?g` reads depends on parts of the clause that this model does not evaluate.
+    VariableSource,
     /// Beside a missing source, a delete of a quad with a blank node removes nothing. hexad may take it for a loss.
     IdleBlankDelete,
 }
@@ -50,8 +50,6 @@ impl Verdict {
 /// What an operation has done to a graph, or to several.
 enum Step {
     Cleared(GraphTarget),
-    /// A delete took its last triple.
-    Emptied(GraphName),
     InsertedData(GraphName),
     /// An `INSERT … WHERE` or a transfer could write here.
     Refilled(GraphNamePattern),
@@ -104,19 +102,16 @@ impl Losses {
                         self.lacks_source |= self.store.graph(&source).is_empty();
                     } else {
                         let written = delete.iter().map(|quad| &quad.graph_name).chain(filled.clone());
-                        self.read(&Clause::of(pattern), using.as_ref(), &Vec::from_iter(written));
+                        self.read(pattern, using.as_ref(), &Vec::from_iter(written));
                         self.second_rule_applies |= !insert.is_empty() && inserts.is_empty();
                     }
                     self.steps.extend(filled.cloned().map(Step::Refilled));
                 }
                 _ => {}
             }
-            let is_clear = matches!(operation, Operation::Clear { .. } | Operation::Drop { .. });
             for quad in &deletes {
                 self.kept.remove(quad);
-                if self.store.remove(quad) && !is_clear && self.store.graph(&quad.graph_name).is_empty() {
-                    self.steps.push(Step::Emptied(quad.graph_name.clone()));
-                }
+                self.store.remove(quad);
             }
             let has_blank = |it: &Quad| {
                 it.subject.is_blank_node() || it.object.is_blank_node() || it.graph_name.is_blank_node()
@@ -155,14 +150,26 @@ impl Losses {
         self.steps.iter().rev().take_while(move |step| !clears(step))
     }
 
-    fn read(&mut self, clause: &Clause, using: Option<&QueryDataset>, written: &[&GraphNamePattern]) {
+    fn read(&mut self, pattern: &GraphPattern, using: Option<&QueryDataset>, written: &[&GraphNamePattern]) {
+        let clause = Clause::of(pattern);
         self.second_rule_applies |= !clause.variables.is_empty();
         let using_named = using.and_then(|it| it.named.as_deref());
         let mut named = clause.named.clone();
-        for variable in &clause.variables {
+        let is_visible = |graph: &GraphName| match graph {
+            GraphName::NamedNode(iri) => using_named.is_none_or(|it| it.contains(iri)),
+            graph => !graph.is_default_graph() && using_named.is_none(),
+        };
+        let has_named_graph = self.store.iter().any(|quad| is_visible(&quad.graph_name.into_owned()));
+        for variable in clause.variables.iter().filter(|&it| !written.contains(&&it.clone().into())) {
             named.extend(using_named.into_iter().flatten().cloned());
-            if !written.contains(&&variable.clone().into()) {
-                named.extend(clause.given.iter().filter(|it| it.0 == *variable).map(|it| it.1.clone()));
+            let text = pattern.to_string();
+            let count = |text: &str, word: &str| text.matches(word).count();
+            match listed_for(variable, pattern) {
+                Some(iris) => named.extend(iris),
+                None if count(&text, &variable.to_string()) == count(&text, &format!("GRAPH {variable}")) => {
+                    self.lacks_source |= !has_named_graph
+                }
+                None => self.doubt = Some(Doubt::VariableSource),
             }
         }
         for iri in named {
@@ -170,15 +177,11 @@ impl Losses {
             self.read_graph(iri.into(), is_left_out, written);
         }
         match using {
+            _ if !clause.has_bare_triple => {}
             Some(using) if !using.default.is_empty() => {
-                let lacked_source = self.lacks_source;
                 using.default.iter().for_each(|iri| self.read_graph(iri.clone().into(), false, written));
-                if !clause.has_bare_triple && self.lacks_source && !lacked_source {
-                    (self.lacks_source, self.doubt) = (false, Some(Doubt::UnusedDefault));
-                }
             }
-            _ if clause.has_bare_triple => self.read_graph(GraphName::DefaultGraph, using.is_some(), written),
-            _ => {}
+            _ => self.read_graph(GraphName::DefaultGraph, using.is_some(), written),
         }
     }
 
@@ -189,7 +192,7 @@ impl Losses {
         let (mut targets, mut is_excused) = (written.to_vec(), false);
         for step in self.since_clear(&graph) {
             match step {
-                Step::Emptied(it) | Step::InsertedData(it) => is_excused |= *it == graph,
+                Step::InsertedData(it) => is_excused |= *it == graph,
                 Step::Refilled(target) => targets.push(target),
                 Step::Cleared(_) => {}
             }
@@ -202,6 +205,34 @@ impl Losses {
         } else if !is_excused {
             self.doubt = Some(Doubt::VariableTarget);
         }
+    }
+}
+
+/// The names that a clause gives to `variable`, if it is no more than `GRAPH ?g { triples }` and one list of them.
+fn listed_for(variable: &Variable, clause: &GraphPattern) -> Option<Vec<NamedNode>> {
+    use {Expression as E, GraphPattern as P};
+    let is_read = |it: &P| matches!(it, P::Graph { name, inner } if *name == variable.clone().into() && matches!(**inner, P::Bgp { .. }));
+    let iri = |it: &E| if let E::NamedNode(iri) = it { Some(iri.clone()) } else { None };
+    match clause {
+        P::Filter { expr, inner } if is_read(inner) => match expr {
+            E::Equal(left, right) if **left == variable.clone().into() => Some(vec![iri(right)?]),
+            E::In(left, list) if **left == variable.clone().into() && !list.is_empty() => {
+                list.iter().map(iri).collect()
+            }
+            _ => None,
+        },
+        P::Join { left, right } if is_read(right) => match &**left {
+            P::Extend { inner, variable: name, expression }
+                if name == variable && **inner == P::default() =>
+            {
+                Some(vec![iri(expression)?])
+            }
+            P::Values { variables, bindings } if *variables == [variable.clone()] => {
+                bindings.iter().map(|row| row[0].clone().map(Term::from)?.try_into().ok()).collect()
+            }
+            _ => None,
+        },
+        _ => None,
     }
 }
 
@@ -233,8 +264,6 @@ struct Clause {
     /// What follows `GRAPH`.
     named: Vec<NamedNode>,
     variables: Vec<Variable>,
-    /// By `VALUES`, `BIND`, `=` or `IN`.
-    given: Vec<(Variable, NamedNode)>,
 }
 
 impl Clause {
@@ -269,18 +298,11 @@ impl Clause {
                 self.expression(expr);
                 self.pattern(inner);
             }
-            P::Extend { inner, variable, expression } => {
-                self.give(&variable.clone().into(), expression);
+            P::Extend { inner, expression, .. } => {
                 self.expression(expression);
                 self.pattern(inner);
             }
-            P::Values { variables, bindings } => {
-                for (variable, value) in bindings.iter().flat_map(|row| variables.iter().zip(row)) {
-                    if let Some(Term::NamedNode(iri)) = value.clone().map(Term::from) {
-                        self.given.push((variable.clone(), iri));
-                    }
-                }
-            }
+            P::Values { .. } => {}
             P::OrderBy { inner, expression } => {
                 for OrderExpression::Asc(key) | OrderExpression::Desc(key) in expression {
                     self.expression(key);
@@ -310,16 +332,8 @@ impl Clause {
         let operands: Vec<&Expression> = match expression {
             E::NamedNode(_) | E::Literal(_) | E::Variable(_) | E::Bound(_) => return,
             E::Exists(pattern) => return self.pattern(pattern),
-            E::Equal(a, b) => {
-                self.give(a, b);
-                self.give(b, a);
-                vec![a, b]
-            }
-            E::In(a, list) => {
-                list.iter().for_each(|it| self.give(a, it));
-                list.iter().chain([&**a]).collect()
-            }
-            E::Or(a, b) | E::And(a, b) | E::SameTerm(a, b) => vec![a, b],
+            E::In(a, list) => list.iter().chain([&**a]).collect(),
+            E::Equal(a, b) | E::Or(a, b) | E::And(a, b) | E::SameTerm(a, b) => vec![a, b],
             E::Greater(a, b) | E::GreaterOrEqual(a, b) | E::Less(a, b) | E::LessOrEqual(a, b) => vec![a, b],
             E::Add(a, b) | E::Subtract(a, b) | E::Multiply(a, b) | E::Divide(a, b) => vec![a, b],
             E::UnaryPlus(a) | E::UnaryMinus(a) | E::Not(a) => vec![a],
@@ -327,11 +341,5 @@ impl Clause {
             E::Coalesce(list) | E::FunctionCall(_, list) => list.iter().collect(),
         };
         operands.into_iter().for_each(|it| self.expression(it));
-    }
-
-    fn give(&mut self, variable: &Expression, value: &Expression) {
-        if let (Expression::Variable(variable), Expression::NamedNode(iri)) = (variable, value) {
-            self.given.push((variable.clone(), iri.clone()));
-        }
     }
 }
