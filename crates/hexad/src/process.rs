@@ -69,6 +69,7 @@ pub fn start_logging(file: Option<std::path::PathBuf>) -> std::io::Result<()> {
         logger.json().flatten_event(true).with_span_list(false).init();
     }
     std::panic::set_hook(Box::new(|panic| {
+        hexad_server::count_panic();
         tracing::error!(%panic, backtrace = %std::backtrace::Backtrace::capture(), "a bug");
     }));
     Ok(())

@@ -5,11 +5,12 @@
 
 use std::any::Any;
 use std::cell::{Cell, OnceCell};
-use std::future::poll_fn;
 use std::io;
+use std::pin::Pin;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use async_task::FallibleTask;
@@ -205,6 +206,31 @@ pub(crate) enum Spawned<T> {
     Queued(FallibleTask<T>),
 }
 
+/// A background task. The timers and tasks that it starts belong to the ordinary threads, where they fire on time. It can
+/// also start some while it is dropped, as an HTTP client does that puts a connection back.
+struct Entering<F> {
+    ordinary: Handle,
+    /// `None` only while this is being dropped.
+    future: Option<Pin<Box<F>>>,
+}
+
+impl<F: Future> Future for Entering<F> {
+    type Output = F::Output;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<F::Output> {
+        let Self { ordinary, future } = self.get_mut();
+        let _entered = ordinary.enter();
+        future.as_mut().expect("it has not been dropped").as_mut().poll(context)
+    }
+}
+
+impl<F> Drop for Entering<F> {
+    fn drop(&mut self) {
+        let _entered = self.ordinary.enter();
+        self.future = None;
+    }
+}
+
 pub(crate) struct Threads {
     ordinary: Handle,
     run_queue: Arc<RunQueue>,
@@ -242,12 +268,8 @@ impl Threads {
         match (pool, &self.control) {
             (ThreadPool::Control, Some(control)) => Spawned::Tokio(control.spawn(future)),
             (ThreadPool::Background, _) if let Some(background) = self.background() => {
-                // The timers that it sets belong to the ordinary threads, where they fire on time.
-                let (ordinary, mut future) = (self.ordinary.clone(), Box::pin(future));
-                Spawned::Tokio(background.spawn(poll_fn(move |context| {
-                    let _entered = ordinary.enter();
-                    future.as_mut().poll(context)
-                })))
+                let future = Entering { ordinary: self.ordinary.clone(), future: Some(Box::pin(future)) };
+                Spawned::Tokio(background.spawn(future))
             }
             _ => Spawned::Queued(self.run_queue.spawn(future)),
         }
@@ -305,6 +327,32 @@ mod tests {
                 let names = async move { [thread_name().await, ordinary.spawn(thread_name()).await] };
                 assert_eq!(tasks.in_pool(pool).spawn(names).await, [name, "hexad"]);
             }
+        });
+    }
+
+    #[test]
+    fn a_background_task_that_is_cancelled_can_set_a_timer_while_it_is_dropped() {
+        struct SetsTimer(tokio::sync::mpsc::UnboundedSender<()>);
+        impl Drop for SetsTimer {
+            fn drop(&mut self) {
+                let fired = self.0.clone();
+                Handle::current().spawn(async move {
+                    tokio::time::sleep(Duration::from_millis(1)).await;
+                    fired.send(())
+                });
+            }
+        }
+        ordinary_threads(1, false).unwrap().block_on(async {
+            let (tasks, (events, mut seen)) =
+                (Tasks::with_own_threads().unwrap(), tokio::sync::mpsc::unbounded_channel());
+            let task = tasks.in_pool(ThreadPool::Background).spawn(async move {
+                let guard = SetsTimer(events);
+                guard.0.send(()).unwrap();
+                std::future::pending::<()>().await
+            });
+            seen.recv().await;
+            drop(task);
+            assert_eq!(seen.recv().await, Some(()));
         });
     }
 

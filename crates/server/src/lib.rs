@@ -85,6 +85,7 @@ pub use admin::tokens::{check_token_name, new_token, parse_token_lifetime, token
 pub use admin::{NOT_MEMBERS, ORDER_STUCK};
 pub use audit::{AuditGap, AuditNodes, AuditPage, AuditRecord, AuditSurvey};
 pub use listen::Listener;
+pub use metrics::count_panic;
 pub use oidc::check_provider;
 pub use prefixes::PREFIXES_USED_MAX;
 pub use probes::Readiness;

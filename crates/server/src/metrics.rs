@@ -2,6 +2,8 @@
 //! the node at the moment of the scrape, so an idle node spends nothing on it.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::Extension;
@@ -22,6 +24,13 @@ use crate::{Problem, Server, reports, resident};
 const WELL_FORMED: &str = "metrics have valid names";
 const DURATION_BUCKETS_SECONDS: [f64; 14] =
     [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 15.0, 60.0];
+
+static PANICS: AtomicU64 = AtomicU64::new(0);
+
+/// For the process's hook, which also sees the panics of libraries' own tasks and threads.
+pub fn count_panic() {
+    PANICS.fetch_add(1, Relaxed);
+}
 
 pub struct Metrics {
     responses: IntCounterVec,
@@ -264,7 +273,7 @@ fn add_resources(page: &mut Page, server: &Server) {
         requests.with_label_values(&[name]).inc_by(count);
     }
     page.0.extend(requests.collect());
-    page.counter("hexad_panics_total", "Tasks that met a bug.", env.tasks.panics() as f64);
+    page.counter("hexad_panics_total", "Tasks that met a bug.", PANICS.load(Relaxed) as f64);
     page.gauge(
         "hexad_failing_jobs",
         "Background jobs that keep failing.",
