@@ -19,7 +19,7 @@ use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
 use hexad_model::{CopyCount, MEMORY_BYTES_MIN, Member, NodeId};
 use serde::{Deserialize, Serialize};
@@ -115,7 +115,17 @@ impl Config {
     pub fn read(path: &Path) -> Result<Self> {
         let text =
             std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let mut config: Self = toml::from_str(&text).with_context(|| format!("in {}", path.display()))?;
+        let mut config: Self = toml::from_str(&text).map_err(|error| {
+            // The error itself quotes the line, which may have a password.
+            let before = text.get(..error.span().map_or(0, |span| span.start)).unwrap_or_default();
+            let column = before.chars().rev().take_while(|&it| it != '\n').count() + 1;
+            anyhow!(
+                "in {}, line {}, column {column}: {}",
+                path.display(),
+                before.split('\n').count(),
+                error.message()
+            )
+        })?;
         if let Some(folder) = &mut config.certificates {
             *folder = std::path::absolute(path)?.with_file_name("").join(&folder);
         }
