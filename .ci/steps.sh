@@ -89,7 +89,7 @@ step_history() {
 step_packages() {
   local packages=(
     chromium default-jdk-headless dpkg-dev e2fsprogs iproute2 libapache-jena-java nftables prometheus r-cran-httr
-    shellcheck strace
+    shellcheck strace virtuoso-opensource-7-bin
   )
   needs build-tools
   # Debian's npm conflicts with a Node.js from elsewhere, which brings its own.
@@ -248,6 +248,13 @@ step_random_queries() {
   needs packages test-build quick-build
   own_cores 8
   HEXAD_FUZZ_QUERIES=2000 HEXAD_JENA='/usr/share/java/*' suite differential
+}
+
+# Random joins with a SERVICE, at other real stores.
+step_endpoints() {
+  needs packages quick-build
+  own_cores 3
+  tests/endpoints/run.sh "$HEXAD_BINARY"
 }
 
 # Real clients, and the workbench in a browser.

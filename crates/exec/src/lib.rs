@@ -43,7 +43,7 @@ pub use budget::Limits;
 pub use cells::CellNodes;
 pub use dispatch::Stake;
 pub use engine::{AnswerSink, Attempt, Engine, Explain, Outcome};
-pub use operator::{Federation, TagCase};
+pub use operator::{FOR_UPDATE, Federation, TagCase};
 pub use planner::StagesSoFar;
 pub use protocol::Stall;
 pub use worker::{Host, Overlay, SharedOverlay};

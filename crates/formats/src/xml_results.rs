@@ -12,7 +12,8 @@ use crate::meter::Meter;
 use crate::xml::{Element, Event, ITS_NAMESPACE, XML_NAMESPACE, XmlReader};
 
 /// Gives `on_solution` the values of the variables `names` in each solution. The terms may be invalid.
-/// `reserve` is told how much memory the reader needs in all, and may refuse it.
+/// `reserve` is told how much memory the reader needs in all, and may refuse it. It gives whether U+FFFD has taken the place
+/// of something that is no character.
 ///
 /// On an error, the solutions that it has been given are not the whole answer.
 pub fn read_xml_solutions(
@@ -21,7 +22,7 @@ pub fn read_xml_solutions(
     names: &[String],
     reserve: impl FnMut(usize) -> Result<()>,
     mut on_solution: impl FnMut(&[Option<Term>]) -> Result<()>,
-) -> Result<()> {
+) -> Result<bool> {
     let mut limit = MemoryLimit(reserve);
     let mut xml =
         XmlReader::new(document, Meter::new(&mut limit))?.in_charset(charset).taking_any_character();
@@ -65,7 +66,7 @@ pub fn read_xml_solutions(
             Event::Text(_) | Event::Comment(_) | Event::Instruction(_) => {}
         }
     }
-    if has_results { Ok(()) } else { Err(xml.error("the document has no <results>")) }
+    if has_results { Ok(xml.has_replaced()) } else { Err(xml.error("the document has no <results>")) }
 }
 
 /// Reads up to the end of the element of a term, which has just begun. Gives the term, and the memory that is held for it.

@@ -45,7 +45,7 @@ mod write;
 
 pub use config::{NodeConfig, Settings};
 pub use demand::Demand;
-pub use hexad_exec::{AnswerSink, Explain, Federation, StagesSoFar, TagCase};
+pub use hexad_exec::{AnswerSink, Explain, FOR_UPDATE, Federation, StagesSoFar, TagCase};
 pub use hexad_store::Change;
 pub use hexad_store::ChangeCounts;
 pub use history::{Changes, ListedCommit, LogFilter, LogPage, RevertRequest, WrittenGraph};

@@ -160,3 +160,32 @@ fn an_answer_in_json_is_read_in_the_charset_of_its_media_type() {
     assert_eq!(cluster.select(1, &windows), [["\"Sj%C3%B6gren%E2%82%AC\""]]);
     assert_eq!(cluster.query(1, &unknown).status, 400);
 }
+
+#[test]
+fn an_update_stores_no_text_whose_bytes_were_no_character() {
+    const TEXTS: &[(&[u8], &[u8], &str)] = &[
+        (b"{\"type\":\"literal\",\"value\":\"caf\xe9\"}", b"<literal>caf\xe9</literal>", "400"),
+        (b"{\"type\":\"literal\",\"value\":\"\xff\"}", b"<literal>&#xD800;</literal>", "400"),
+        // The endpoint itself has this character.
+        (br#"{"type":"literal","value":"\ufffd"}"#, b"<literal>\xef\xbf\xbd</literal>", "204"),
+    ];
+    let (cluster, endpoints) = start(TEXTS);
+    for (endpoint, status) in endpoints {
+        let service = format!("SERVICE SILENT <{endpoint}> {{ <a> <p> ?o }}");
+        let reply = cluster.update(1, &format!("INSERT {{ <a> <q> ?o }} WHERE {{ {service} }}"));
+        assert_eq!(reply.status.to_string(), status, "{endpoint}");
+        assert_eq!(cluster.select(1, "SELECT ?o { <a> <q> ?o }").is_empty(), status == "400");
+    }
+}
+
+#[test]
+fn an_update_does_not_store_the_endpoints_label_of_a_blank_node() {
+    let (cluster, endpoints) =
+        start(&[(br#"{"type":"bnode","value":"node17"}"#, b"<bnode>node17</bnode>", "")]);
+    for (endpoint, _) in endpoints {
+        let service = format!("SERVICE <{endpoint}> {{ <a> <p> ?o }} FILTER(isBlank(?o))");
+        cluster.update(1, &format!("INSERT {{ <a> <q> ?o }} WHERE {{ {service} }}")).ok();
+    }
+    let labels = cluster.select(1, "SELECT ?o { <a> <q> ?o }").concat();
+    assert!(labels.len() == 2 && !labels.concat().contains("node17"), "{labels:?}");
+}

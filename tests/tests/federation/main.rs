@@ -1,6 +1,7 @@
 //! `SERVICE` passes bindings along, to allowed endpoints and no others.
 
 mod content_codings;
+mod credentials;
 mod invalid_terms;
 mod kept_connections;
 mod respelled_terms;
@@ -446,11 +447,15 @@ fn silent_does_not_mix_requests_that_worked_with_requests_that_failed() {
 fn the_single_request_for_blank_nodes_is_the_same_from_every_node() {
     let (queries, received) = channel();
     let web = web_server(move |Visit { path, body, mut socket, .. }| {
-        queries.send((path, String::from_utf8(body).unwrap())).unwrap();
+        let query = percent_encoding::percent_decode(&body).decode_utf8().unwrap().into_owned();
+        let (first, _) = query.split_once("(0 <").unwrap().1.split_once('>').unwrap();
+        let subject = format!(r#"{{"type":"uri","value":"{first}"}}"#);
+        queries.send((path, query)).unwrap();
         let number =
             r#"{"type":"literal","datatype":"http://www.w3.org/2001/XMLSchema#integer","value":"0"}"#;
         let reply = ONE_BLANK_NODE.replace(r#"["b"]"#, r#"["b","hexad_row_number"]"#);
-        let reply = reply.replace(r#"[{"b""#, &format!(r#"[{{"hexad_row_number":{number},"b""#));
+        let reply =
+            reply.replace(r#"[{"b""#, &format!(r#"[{{"hexad_row_number":{number},"s":{subject},"b""#));
         write!(socket, "HTTP/1.0 {}", reply.replace('\n', "\r\n")).unwrap();
     });
     let endpoints = [0, 1].map(|number| format!("{web}/{number}"));
@@ -483,8 +488,12 @@ fn values_are_sent_only_where_putting_them_into_the_pattern_changes_nothing() {
     cluster.update(1, &format!("INSERT DATA {{ <a> <at> <{web}/> . <b> <at> <{web}/> }}")).ok();
     for (pattern, takes_values) in [
         ("?s <p> ?o . { ?o <q> ?at }", true),
+        ("?s <p>/(^<q>|<r>) ?o", true),
+        ("?s <p> ?o GRAPH <g> { ?o <q> ?x }", true),
+        ("?s <p> ?s", false),
+        ("?s <p> ?o { ?o <q> ?x } UNION { ?o <r> ?x }", false),
         ("?s <p> ?o FILTER(LANG(?o) = 'en') BIND(STR(?o) AS ?text)", true),
-        ("?s <p>+/^<q> ?o", true),
+        ("?s <p>+/^<q> ?o", false),
         ("{ ?s <p> ?o } UNION { GRAPH ?g { ?o <q> ?s } }", true),
         ("?s <p> ?o OPTIONAL { ?s <q> ?x FILTER(?x > ?o) }", true),
         ("{ ?s <p> ?o } UNION { ?x <q> ?o }", false),
@@ -494,10 +503,10 @@ fn values_are_sent_only_where_putting_them_into_the_pattern_changes_nothing() {
         ("?s <p> ?o FILTER NOT EXISTS { ?o <q> ?x }", false),
         ("OPTIONAL { ?s <p> ?at }", false),
         ("?s <p>* ?o", false),
-        ("?s <p>* <c>", true),
-        ("<c> <p>? ?s", true),
-        ("?s <q> ?x; <p>* ?o", true),
-        ("?x <q> ?s OPTIONAL { ?s <p>* ?o }", true),
+        ("?s <p>* <c>", false),
+        ("<c> <p>? ?s", false),
+        ("?s <q> ?x; <p>* ?o", false),
+        ("?x <q> ?s OPTIONAL { ?s <p>* ?o }", false),
         ("?s <p>*/<q>* <c>", false),
         ("?s (<p>*/<q>*)|<r> <c>", false),
         ("?x ?s ?y . ?s <p>* ?o", false),
@@ -528,13 +537,28 @@ fn values_that_endpoints_misread_are_not_sent() {
     let cluster = Cluster::builder().nodes(1).set("http.services", &format!("['{web}/']")).start();
     let data = r#"<urn:a> <urn:blank> [] ; <urn:text> "C:\\u006Eew" ."#;
     cluster.request(1, "PUT", "/store?default").body("text/turtle", data).send().ok();
-    for (property, row) in
-        [("blank", "%280%20%3Curn%3Ahexad%3Ablank%2Dnode%3E%29"), ("text", "%280%20UNDEF%29")]
-    {
+    for (property, row) in [("blank", Some("%280%20%3Curn%3Ahexad%3Ablank%2Dnode%3E%29")), ("text", None)] {
         let query = format!("SELECT * {{ ?s <urn:{property}> ?o SERVICE <{web}/> {{ ?x <urn:p> ?o }} }}");
         assert!(cluster.select(1, &query).is_empty());
         let sent = received.try_recv().unwrap();
-        assert!(sent.contains(row), "{sent}");
+        assert!(
+            row.map_or(!sent.contains("VALUES") && !sent.contains("FILTER"), |row| sent.contains(row)),
+            "{sent}"
+        );
+    }
+}
+
+#[test]
+fn a_solution_that_lacks_a_variable_of_the_join_is_an_error() {
+    let web = canned_endpoint(|mut visit| {
+        write!(visit.socket, "HTTP/1.0 {}", ONE_BLANK_NODE.replace('\n', "\r\n")).unwrap()
+    });
+    let cluster = Cluster::builder().nodes(1).set("http.services", &format!("['{web}/']")).start();
+    cluster.update(1, "INSERT DATA { <urn:s> <urn:p> 1.5 }").ok();
+    let service = format!("SERVICE SILENT <{web}/> {{ ?b <urn:p> ?o }}");
+    for pattern in [format!("?s <urn:p> ?o {service}"), format!("{service} ?s <urn:p> ?o")] {
+        let reply = cluster.query(1, &format!("SELECT ?s {{ {pattern} }}"));
+        assert!(reply.status == 400 && reply.text().contains("without ?o"), "{}", reply.text());
     }
 }
 
@@ -627,7 +651,7 @@ fn silent_does_not_hide_that_an_endpoint_refuses_a_few_long_values() {
     });
     let endpoints = ["no-values", "short-values"].map(|path| format!("{web}/{path}"));
     let cluster = Cluster::builder().nodes(1).set("http.services", &format!("{endpoints:?}")).start();
-    cluster.update(1, &format!("INSERT DATA {{ <a> <sequence> '{}' }}", "ACGT".repeat(1000))).ok();
+    cluster.update(1, &format!("INSERT DATA {{ <a> <sequence> <urn:{}> }}", "ACGT".repeat(1000))).ok();
     for endpoint in endpoints {
         let query = format!("ASK {{ ?s <sequence> ?o SERVICE SILENT <{endpoint}> {{ ?t <p> ?o }} }}");
         let reply = cluster.query(1, &query);
@@ -636,7 +660,7 @@ fn silent_does_not_hide_that_an_endpoint_refuses_a_few_long_values() {
 }
 
 #[test]
-fn a_long_string_has_a_block_of_its_own_and_no_union_mixes_iris_with_literals() {
+fn a_long_string_is_sent_as_text_and_no_union_mixes_iris_with_literals() {
     let (queries, received) = channel();
     let web = web_server(move |Visit { body, mut socket, .. }| {
         queries.send(percent_encoding::percent_decode(&body).decode_utf8().unwrap().into_owned()).unwrap();
@@ -648,9 +672,8 @@ fn a_long_string_has_a_block_of_its_own_and_no_union_mixes_iris_with_literals() 
     cluster.query(1, &format!("SELECT * {{ ?s <p> ?o SERVICE <{web}/> {{ ?t <p> ?o }} }}")).ok();
     let sent: Vec<String> = received.try_iter().collect();
     assert!(!sent.iter().any(|query| query.contains("UNION") && query.contains("<urn:c>")), "{sent:?}");
-    let all = sent.concat();
-    let rows = all.split("VALUES").filter(|block| block.contains(&long)).map(|it| it.matches("\n(").count());
-    assert_eq!(Vec::from_iter(rows), [1, 1]);
+    let with_long = Vec::from_iter(sent.iter().filter(|query| query.contains(&long)));
+    assert!(matches!(with_long[..], [only] if only.contains("STR(") && !only.contains("VALUES")), "{sent:?}");
 }
 
 #[test]

@@ -156,6 +156,23 @@ fn a_request_waits_if_the_test_for_a_cap_has_used_up_the_rate() {
 }
 
 #[test]
+fn a_503_that_names_a_time_is_waited_for_and_not_hidden() {
+    let mut is_first = true;
+    let web = web_server(move |Visit { path, mut socket, .. }| {
+        let wait = if path == "/short" { 1 } else { 60 };
+        _ = match wait > 1 || std::mem::take(&mut is_first) {
+            true => write!(socket, "HTTP/1.0 503 Busy\r\nRetry-After: {wait}\r\n\r\n"),
+            false => write!(socket, "{}", super::NO_SOLUTION),
+        };
+    });
+    let cluster =
+        Cluster::builder().nodes(1).set("http.services", &format!("['{web}/short', '{web}/long']")).start();
+    let query =
+        |path| cluster.query(1, &format!("SELECT * {{ SERVICE SILENT <{web}/{path}> {{ ?s ?p ?o }} }}"));
+    assert_eq!((query("short").ok().rows().len(), query("long").status), (0, 400));
+}
+
+#[test]
 fn silent_does_not_hide_a_rate_that_stays_used_up() {
     let web = web_server(|mut visit| {
         _ = write!(visit.socket, "HTTP/1.0 429 Too Many Requests\r\nRetry-After: 60\r\n\r\n");

@@ -52,8 +52,8 @@ pub struct Attempt<'a> {
     pub now_unix_ms: i64,
     /// Whether each node runs one of its tasks at a time, since an earlier attempt was [crowded](hexad_model::Error::Crowded).
     pub takes_turns: bool,
-    /// Whether it is to list its [`Outcome::hidden_failures`].
-    pub names_hidden_failures: bool,
+    /// Whether an update reads its answer. It then lists its [`Outcome::hidden_failures`].
+    pub is_for_update: bool,
 }
 
 /// What an attempt gives besides its rows.

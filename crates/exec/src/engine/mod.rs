@@ -106,6 +106,7 @@ impl Engine {
         );
         let mut planner =
             Planner::new(query, &mut dispatcher, layout, &context, resources, &self.planner_caches);
+        planner.is_for_update = attempt.is_for_update;
         planner.absorb_own_usage()?;
         let explanation = match attempt.explain {
             Explain::No => answer(&context, &mut planner, &program.select, sink).await.map(|()| None)?,
@@ -117,7 +118,7 @@ impl Engine {
                 Some(Box::pin(planner.analyze(started_at.elapsed())).await?)
             }
         };
-        let hidden_failures = match attempt.names_hidden_failures && program.has_service {
+        let hidden_failures = match attempt.is_for_update && program.has_service {
             true => Box::pin(planner.hidden_failures()).await?,
             false => Vec::new(),
         };

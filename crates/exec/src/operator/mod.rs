@@ -47,7 +47,7 @@ pub(crate) use self::graph::{GraphState, Loaded, read_visited};
 pub(crate) use self::graph_filter::{Verdicts, keep_allowed_graphs};
 pub(crate) use self::matching::estimate;
 pub(crate) use self::search::candidates;
-pub use self::service::Federation;
+pub use self::service::{FOR_UPDATE, Federation};
 pub use self::service_values::TagCase;
 pub(crate) use self::site::{Scope, Site};
 use self::step::{BoxOperator, flat_map, map};

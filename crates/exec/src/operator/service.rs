@@ -29,6 +29,10 @@ const REQUEST_COPIES: usize = 3;
 const ROW_BYTES: usize = 160;
 const ROW_NUMBER: &str = "hexad_row_number";
 
+/// A column that no solution has. It is asked for by an update, which may store the terms of the answer. Unlike a field of
+/// the call, it needs no new format: a node of an earlier one takes it for a variable.
+pub const FOR_UPDATE: &str = "for an update";
+
 /// The way to other SPARQL endpoints.
 pub trait Federation: Send + Sync + 'static {
     /// Runs a `SELECT`, and gives the named `columns` of its answer a piece at a time, with fresh blank nodes. The
@@ -290,6 +294,7 @@ async fn join_answer(
         // A solution may join every row, so the pairs are made a batch at a time.
         let (mut ours, mut theirs) = (Vec::new(), Vec::new());
         for solution in 0..answer.rows {
+            require_certain(endpoint, remote, &ids[solution * width..][..width])?;
             let line = if narrowing.values.is_empty() { Some(0) } else { line_of(&answer, solution) };
             let line = line.filter(|&line| line < narrowing.lines.len());
             let line = line.ok_or_else(|| {
@@ -317,6 +322,17 @@ async fn join_answer(
     require_whole(site, endpoint, &request, solutions).await?;
     let test = |values| Request { group: format!("{{ {values}{{ {} }} }}", remote.pattern), ..request };
     Ok((found, equal_in_value.map(test)))
+}
+
+/// Fails if the `solution` lacks a variable that its pattern must bind. `SILENT` does not hide that.
+fn require_certain(endpoint: &str, remote: &Remote, solution: &[Id]) -> Result<()> {
+    match remote.columns.iter().zip(solution).find(|&(column, &id)| column.is_certain && id == Id::UNBOUND) {
+        Some((column, _)) => Err(Error::Capped(format!(
+            "SERVICE <{endpoint}> failed: it gave a solution without ?{}, which the pattern always binds",
+            column.name
+        ))),
+        None => Ok(()),
+    }
 }
 
 /// Finds the rows that a solution may join, so that it is not compared with every row of its line.

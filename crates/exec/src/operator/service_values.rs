@@ -23,7 +23,8 @@ const XSD_STRING: &str = "<http://www.w3.org/2001/XMLSchema#string>";
 const XSD_NORMALIZED_STRING: &str = "<http://www.w3.org/2001/XMLSchema#normalizedString>";
 /// Each string doubles its row, since it has two spellings. Further ones are not sent.
 const ROW_STRINGS_MAX: usize = 2;
-/// From this length on, Virtuoso matches a string under both spellings in a block of several rows.
+/// From this length on, Virtuoso matches a string under both spellings in a block of several rows. In blocks of
+/// their own, they can match any subject.
 const LONG_STRING_BYTES: usize = 256;
 /// About what a row takes for a `VALUES` block of its own, besides the names of its variables.
 const BRANCH_BYTES: usize = 64;
@@ -75,10 +76,13 @@ enum SentAs {
 impl SentAs {
     fn of(term: TermParts<'_>, tag_case: Option<TagCase>) -> Self {
         let (text, sent_as) = match term {
-            // Its row is left out, or sent with `UNDEF`.
+            // Its row is left out, so it may share a request with IRIs.
             TermParts::Blank(_) => return Self::Binding,
             // Jena resolves each IRI of a query, and so would seek another one.
             TermParts::Iri(text) if has_dot_segment(text) => (text, Self::Text),
+            // Virtuoso takes it for the name of a blank node, and refuses most.
+            TermParts::Iri(text) if text.starts_with("nodeID://") => (text, Self::Nothing),
+            TermParts::Simple(text) if text.len() >= LONG_STRING_BYTES => (text, Self::Text),
             TermParts::Iri(text) | TermParts::Simple(text) => (text, Self::Binding),
             TermParts::Tagged { value, .. } => (value, tag_case.map_or(Self::Text, |_| Self::Binding)),
             TermParts::Typed { value, datatype } => match datatype.strip_prefix(XSD) {
@@ -109,13 +113,12 @@ fn is_read_alike(text: &str) -> bool {
     !text.as_bytes().windows(6).any(is_escape) && !text.contains(is_odd)
 }
 
-/// What Virtuoso needs a variable's values to have in common in the branches of a `UNION`. Otherwise it gives literals
-/// back as IRIs.
+/// What Virtuoso needs a variable's values to have in common. Otherwise it takes literals for IRIs.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum ValueType {
     Unbound,
-    Iri,
-    Blank,
+    /// An IRI, or a blank node, whose row is left out.
+    Node,
     Text,
     Typed,
 }
@@ -126,15 +129,15 @@ struct Cell {
     sent_as: SentAs,
     value_type: ValueType,
     is_string: bool,
-    /// In a block of several rows, Virtuoso finds nothing for a literal with a language, and a long string twice.
+    /// In a block of several rows, Virtuoso finds nothing for a literal with a language.
     needs_own_block: bool,
     bytes: usize,
 }
 
-/// Only rows of one shape share a request, unless there must be a single one. For each key it has how that is sent. For a
-/// row with a block of its own it also has the value's type, and whether that is a string, since only the first are sent.
+/// Only rows of one shape share a request, unless there must be a single one. For each key it has how that is sent, and the
+/// type of a binding. For a row with a block of its own it also has whether that is a string, since only the first are sent.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Shape(Vec<(SentAs, Option<(ValueType, bool)>)>);
+pub(super) struct Shape(Vec<(SentAs, Option<ValueType>, Option<bool>)>);
 
 /// The parts of a request that narrow its answer.
 #[derive(Default)]
@@ -167,7 +170,8 @@ impl<'a> Values<'a> {
         terms: &'a RequestTerms,
         tag_case: Option<TagCase>,
     ) -> Self {
-        let keys = remote.columns.iter().filter(|it| remote.takes_values && rows.get(it.var).is_some());
+        let is_key = |it: &&RemoteColumn| remote.takes_values && it.is_certain && rows.get(it.var).is_some();
+        let keys = remote.columns.iter().filter(is_key);
         Self { rows, terms, keys: keys.collect(), tag_case, binds_strings: true }
     }
 
@@ -203,9 +207,8 @@ impl<'a> Values<'a> {
                 sent_as => sent_as,
             };
             let (value_type, is_apart) = match term.parts() {
-                TermParts::Iri(_) => (ValueType::Iri, false),
-                TermParts::Blank(_) => (ValueType::Blank, false),
-                TermParts::Simple(text) => (ValueType::Text, text.len() >= LONG_STRING_BYTES),
+                TermParts::Iri(_) | TermParts::Blank(_) => (ValueType::Node, false),
+                TermParts::Simple(_) => (ValueType::Text, false),
                 TermParts::Tagged { .. } => (ValueType::Text, true),
                 TermParts::Typed { .. } => (ValueType::Typed, false),
             };
@@ -233,9 +236,14 @@ impl<'a> Values<'a> {
     pub fn shape(&self, row: u32) -> Shape {
         let cells = self.cells(row);
         let is_apart = cells.iter().any(|it| it.needs_own_block);
-        Shape(
-            cells.iter().map(|it| (it.sent_as, is_apart.then_some((it.value_type, it.is_string)))).collect(),
-        )
+        let shape_of = |it: &Cell| {
+            (
+                it.sent_as,
+                (it.sent_as == SentAs::Binding).then_some(it.value_type),
+                is_apart.then_some(it.is_string),
+            )
+        };
+        Shape(cells.iter().map(shape_of).collect())
     }
 
     /// About how much text a row adds to a request, and how many `VALUES` blocks of its own.
@@ -275,23 +283,27 @@ impl<'a> Values<'a> {
 
     /// For the rows with these `numbers`. The variable `line_number` is to carry the number of each line.
     pub fn narrowing(&self, numbers: &[u32], line_number: &str) -> Narrowing {
-        // A blank node of ours is none of the endpoint's, so it joins only with solutions that leave its variable unbound.
+        // A blank node of ours is none of the endpoint's, and every solution binds each key.
         let is_blank = |key, row| self.id(key, row).kind() == Some(TermKind::Blank);
-        let may_join = |&row: &u32| !self.keys.iter().any(|key| key.is_certain && is_blank(key, row));
+        let may_join = |&row: &u32| !self.keys.iter().any(|key| is_blank(key, row));
         let numbers = Vec::from_iter(numbers.iter().copied().filter(may_join));
         let column = |key| numbers.iter().map(move |&row| self.cell(key, row));
 
         let (filtered, mut bound): (Vec<_>, Vec<_>) =
             self.keys.iter().copied().partition(|&key| column(key).any(|it| it.sent_as == SentAs::Text));
-        // A `UNION` leaves out typed literals, which are `UNDEF` anyway, and values that differ in type.
-        if bound.iter().any(|&key| column(key).any(|it| it.needs_own_block)) {
-            bound.retain(|&key| {
-                let mut types = column(key).map(|it| it.value_type);
-                types
-                    .next()
-                    .is_none_or(|first| first != ValueType::Typed && types.all(|other| other == first))
-            });
-        }
+        // No row may have `UNDEF`, for which Virtuoso can leave the variable unbound.
+        bound.retain(|&key| column(key).all(|it| it.sent_as == SentAs::Binding));
+        bound.retain(|&key| {
+            let types = || column(key).map(|it| it.value_type);
+            types().min() == types().max()
+        });
+        let mut string_keys = 0;
+        bound.retain(|&key| {
+            !column(key).any(|it| it.is_string) || {
+                string_keys += 1;
+                string_keys <= ROW_STRINGS_MAX
+            }
+        });
         let mut narrowing = match bound.is_empty() {
             true => Narrowing { lines: vec![numbers.clone()], ..Narrowing::default() },
             false => self.bindings(&bound, &numbers, line_number),
@@ -382,16 +394,10 @@ impl<'a> Values<'a> {
         let mut line = Line::default();
         for key in keys {
             let cell = self.cell(key, row);
-            let is_sent = cell.sent_as == SentAs::Binding
-                && cell.value_type != ValueType::Blank
-                && (!cell.is_string || line.strings.len() < ROW_STRINGS_MAX);
-            let text = is_sent.then(|| self.inspect(key, row, |term| self.spell(term))).flatten();
-            if is_sent {
-                line.strings.extend(cell.is_string.then_some(line.texts.len()));
-                line.is_apart |= cell.needs_own_block;
-            }
-            line.ids.push(if is_sent { self.id(key, row) } else { Id::UNBOUND });
-            line.texts.push(text.unwrap_or_else(|| "UNDEF".to_owned()));
+            line.strings.extend(cell.is_string.then_some(line.texts.len()));
+            line.is_apart |= cell.needs_own_block;
+            line.ids.push(self.id(key, row));
+            line.texts.extend(self.inspect(key, row, |term| self.spell(term)));
         }
         line
     }

@@ -122,6 +122,7 @@ pub(crate) struct Planner<'a> {
     deep_stack_bytes: usize,
     deep_stack: Grant,
     silent_failures: service::SilentFailures,
+    pub is_for_update: bool,
 }
 
 impl<'a> Planner<'a> {
@@ -161,6 +162,7 @@ impl<'a> Planner<'a> {
             so_far: None,
             nesting: 0,
             silent_failures: service::SilentFailures::default(),
+            is_for_update: false,
         }
     }
 

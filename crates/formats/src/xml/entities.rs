@@ -121,7 +121,10 @@ impl Entities {
             "apos" => '\'',
             "quot" => '"',
             _ if name.starts_with('#') => character(&name[1..])
-                .or(input.takes_any_character.then_some(char::REPLACEMENT_CHARACTER))
+                .or_else(|| {
+                    input.has_replaced = input.takes_any_character;
+                    input.takes_any_character.then_some(char::REPLACEMENT_CHARACTER)
+                })
                 .ok_or_else(|| input.error(format!("&{name}; is not a character of XML")))?,
             _ => {
                 let text = match self.texts.get(name) {

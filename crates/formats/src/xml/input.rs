@@ -28,6 +28,8 @@ pub(super) struct Input<'a, R> {
     /// The length of the token so far. Whoever takes a token sets it to zero.
     pub token_bytes: usize,
     pub takes_any_character: bool,
+    /// Whether U+FFFD has taken the place of something that is no character.
+    pub has_replaced: bool,
     /// What its media type says, as for [`in_declared_charset`].
     pub charset: Option<String>,
     bytes: R,
@@ -50,6 +52,7 @@ impl<'a, R: Read> Input<'a, R> {
             failure: None,
             token_bytes: 0,
             takes_any_character: false,
+            has_replaced: false,
             charset: None,
             bytes,
             decoding: Decoding::Unknown,
@@ -83,7 +86,8 @@ impl<'a, R: Read> Input<'a, R> {
             Decoding::Other(decoder) if self.takes_any_character => {
                 let mut decoded =
                     String::with_capacity(decoder.max_utf8_buffer_length(count).expect("a small buffer"));
-                let (_, read, _) = decoder.decode_to_string(raw, &mut decoded, self.is_at_end);
+                let (_, read, has_replaced) = decoder.decode_to_string(raw, &mut decoded, self.is_at_end);
+                self.has_replaced |= has_replaced;
                 assert_eq!(read, count, "there is room for all of it");
                 decoded
             }

@@ -139,6 +139,10 @@ impl<'a, R: Read> XmlReader<'a, R> {
         self
     }
 
+    pub fn has_replaced(&self) -> bool {
+        self.tokens.get_ref().has_replaced
+    }
+
     /// The charset of its media type overrules its own declaration.
     pub fn in_charset(mut self, charset: Option<String>) -> Self {
         self.tokens.get_mut().charset = charset;

@@ -239,7 +239,7 @@ impl Query<'_> {
             stages_so_far: self.stages_so_far.clone(),
             now_unix_ms,
             takes_turns,
-            names_hidden_failures: self.request.is_part_of_update(),
+            is_for_update: self.request.is_part_of_update(),
         };
         let outcome = self.node.queries.engine.run(attempt, &mut sink).await;
         if outcome.is_ok() {

@@ -2,92 +2,118 @@
 //!
 //! Many engines put a `VALUES` block into the pattern after it, where the standard joins the two. So a variable is sent values
 //! only if that comes to the same: every solution binds it, and nothing but the matching of triples depends on it.
+//!
+//! The pattern must also be of a form that real stores then answer rightly, which `tests/endpoints` tries at random. See
+//! journal/forms-sent-to-a-service.md.
 
 use std::collections::BTreeSet;
 
-use hexad_sparql::{has_zero_steps, operands};
+use hexad_sparql::operands;
 use oxrdf::Variable;
 use spargebra::algebra::{Expression, Function, GraphPattern, PropertyPathExpression as Path};
-use spargebra::term::TermPattern;
+use spargebra::term::{TermPattern, TriplePattern};
 
 use super::in_scope;
 
 type Variables = BTreeSet<Variable>;
 
-#[derive(Default)]
-struct Bound {
-    /// Those that every solution binds.
-    certain: Variables,
-    /// Those that are the subject or object of a triple in the active graph, in every solution.
-    nodes: Variables,
-    /// The ends of paths that, in no steps, would lead from a value that the endpoint does not hold. That does no harm
-    /// where they are among the `nodes` too.
-    path_ends: Variables,
-}
-
 pub(super) fn taking_values(pattern: &GraphPattern) -> Variables {
-    let mut barred = Variables::new();
-    let bound = bound_by(pattern, &mut barred).unwrap_or_default().in_own_graph(&mut barred);
-    &bound.certain - &barred
-}
-
-impl Bound {
-    fn in_own_graph(self, barred: &mut Variables) -> Self {
-        barred.extend(&self.path_ends - &self.nodes);
-        Self { certain: self.certain, ..Self::default() }
-    }
-
-    /// Two patterns, whose sets of what always holds `merge` makes one.
-    fn with(self, other: Self, merge: impl Fn(&Variables, &Variables) -> Variables) -> Self {
-        Self {
-            certain: merge(&self.certain, &other.certain),
-            nodes: merge(&self.nodes, &other.nodes),
-            path_ends: &(&self.path_ends - &self.nodes) | &(&other.path_ends - &other.nodes),
-        }
+    let mut found = Found::default();
+    match found.certain_in(pattern) {
+        // Once it is sent values, rdflib drops the repeated solutions of a pattern that joins groups.
+        Some(certain) if !(found.joins_groups && found.may_repeat) => &certain - &found.barred,
+        _ => Variables::new(),
     }
 }
 
-/// `None` if the pattern must be evaluated as a whole.
-fn bound_by(pattern: &GraphPattern, barred: &mut Variables) -> Option<Bound> {
-    use GraphPattern as P;
-    Some(match pattern {
-        P::Bgp { patterns } => {
-            let ends = patterns.iter().flat_map(|triple| [&triple.subject, &triple.object]);
-            let nodes = ends.filter_map(|end| match end {
-                TermPattern::Variable(variable) => Some(variable.clone()),
-                _ => None,
-            });
-            Bound {
-                certain: in_scope(pattern).into_iter().collect(),
-                nodes: nodes.collect(),
-                ..Bound::default()
+/// What the parts of a pattern have shown so far.
+#[derive(Default)]
+struct Found {
+    barred: Variables,
+    joins_groups: bool,
+    may_repeat: bool,
+    has_union: bool,
+}
+
+impl Found {
+    /// The variables that every solution binds. `None` if the pattern must be evaluated as a whole.
+    fn certain_in(&mut self, pattern: &GraphPattern) -> Option<Variables> {
+        use GraphPattern as P;
+        Some(match pattern {
+            P::Bgp { patterns } => {
+                for TriplePattern { subject, object, .. } in patterns {
+                    // A sequence of properties has become triples with blank nodes.
+                    self.may_repeat |=
+                        [subject, object].iter().any(|it| matches!(it, TermPattern::BlankNode(_)));
+                    self.bar_loop(subject, object);
+                }
+                Variables::from_iter(in_scope(pattern))
             }
+            P::Path { subject, path, object } if !has_closure(path) => {
+                self.bar_loop(subject, object);
+                self.may_repeat = true;
+                Variables::from_iter(in_scope(pattern))
+            }
+            P::Join { left, right } => {
+                self.joins_groups |= !is_only_triples(left) || !is_only_triples(right);
+                &self.certain_in(left)? | &self.certain_in(right)?
+            }
+            P::Union { left, right } => {
+                (self.may_repeat, self.has_union) = (true, true);
+                &self.certain_in(left)? & &self.certain_in(right)?
+            }
+            P::Graph { inner, .. } => self.certain_in(inner)?,
+            P::LeftJoin { left, right, expression } => {
+                let (certain, _) = (self.certain_in(left)?, self.certain_in(right)?);
+                self.barred.extend(in_scope(right).into_iter().filter(|it| !certain.contains(it)));
+                expression.iter().try_for_each(|it| bar_read(it, &mut self.barred))?;
+                certain
+            }
+            P::Filter { inner, expr } => {
+                let (certain, mut read) = (self.certain_in(inner)?, Variables::new());
+                bar_read(expr, &mut read)?;
+                // Whether Virtuoso applies it to a branch that lacks its variable depends on what else it is sent.
+                if self.has_union && !read.is_subset(&certain) {
+                    return None;
+                }
+                self.barred.extend(read);
+                certain
+            }
+            P::Extend { inner, variable, expression } => {
+                self.barred.insert(variable.clone());
+                bar_read(expression, &mut self.barred).and(self.certain_in(inner))?
+            }
+            _ => return None,
+        })
+    }
+
+    /// Virtuoso can forget that both ends must be the same once it is sent values for them.
+    fn bar_loop(&mut self, subject: &TermPattern, object: &TermPattern) {
+        if let TermPattern::Variable(variable) = subject
+            && subject == object
+        {
+            self.barred.insert(variable.clone());
         }
-        P::Path { subject, path, object } => {
-            let certain = Variables::from_iter(in_scope(pattern));
-            // In no steps it gives that IRI, whether or not the endpoint holds it.
-            let is_anchored = matches!(path, Path::ZeroOrMore(_) | Path::ZeroOrOne(_))
-                && [subject, object].iter().any(|end| matches!(end, TermPattern::NamedNode(_)));
-            let is_loose = has_zero_steps(path) && !is_anchored;
-            let path_ends = if is_loose { certain.clone() } else { Variables::new() };
-            Bound { certain, path_ends, ..Bound::default() }
+    }
+}
+
+/// Virtuoso's solutions for a pattern with `*`, `+` or `?` change with any value or filter that is added to it.
+fn has_closure(path: &Path) -> bool {
+    match path {
+        Path::NamedNode(_) | Path::NegatedPropertySet(_) => false,
+        Path::Reverse(inner) => has_closure(inner),
+        Path::Sequence(left, right) | Path::Alternative(left, right) => {
+            has_closure(left) || has_closure(right)
         }
-        P::Join { left, right } => bound_by(left, barred)?.with(bound_by(right, barred)?, |a, b| a | b),
-        P::Union { left, right } => bound_by(left, barred)?.with(bound_by(right, barred)?, |a, b| a & b),
-        P::Graph { inner, .. } => bound_by(inner, barred)?.in_own_graph(barred),
-        P::LeftJoin { left, right, expression } => {
-            let (of_left, of_right) = (bound_by(left, barred)?, bound_by(right, barred)?);
-            barred.extend(in_scope(right).into_iter().filter(|variable| !of_left.certain.contains(variable)));
-            expression.iter().try_for_each(|it| bar_read(it, barred))?;
-            of_left.with(of_right, |left, _| left.clone())
-        }
-        P::Filter { inner, expr } => bar_read(expr, barred).and(bound_by(inner, barred))?,
-        P::Extend { inner, variable, expression } => {
-            barred.insert(variable.clone());
-            bar_read(expression, barred).and(bound_by(inner, barred))?
-        }
-        _ => return None,
-    })
+        Path::ZeroOrMore(_) | Path::OneOrMore(_) | Path::ZeroOrOne(_) => true,
+    }
+}
+
+fn is_only_triples(pattern: &GraphPattern) -> bool {
+    match pattern {
+        GraphPattern::Join { left, right } => is_only_triples(left) && is_only_triples(right),
+        pattern => matches!(pattern, GraphPattern::Bgp { .. } | GraphPattern::Path { .. }),
+    }
 }
 
 /// An endpoint that matches by value would show an expression our term in the place of its own. `None` if the value

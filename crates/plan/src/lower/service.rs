@@ -1,7 +1,7 @@
 //! Lowers [`SERVICE`](https://www.w3.org/TR/sparql11-federated-query/). Its pattern is the endpoint's business,
 //! and is only looked at for its variables.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use hexad_model::{Error, Result};
 use hexad_sparql::operands;
@@ -66,20 +66,19 @@ impl Lowering {
     ) -> Result<Plan> {
         let Uses { substituted_only, miscounted_by_join, .. } =
             if self.tested_row.is_some() { self.uses(inner)? } else { Uses::default() };
+        let taking_values = match inner {
+            // The outermost filter only carries the pattern's text.
+            GraphPattern::Filter { inner, .. } => taking_values(inner),
+            _ => BTreeSet::new(),
+        };
         let certain = certainly_bound(inner);
         let column = |name: Variable| RemoteColumn {
             var: self.bound_variable(&name),
-            is_certain: certain.contains(&name),
+            is_certain: certain.contains(&name) || taking_values.contains(&name),
             name: name.into_string(),
         };
         let columns = in_scope(inner).into_iter().map(column).collect();
-        let sent: VarSet = match inner {
-            // The outermost filter only carries the pattern's text.
-            GraphPattern::Filter { inner, .. } => {
-                taking_values(inner).iter().map(|name| self.variable(name)).collect()
-            }
-            _ => VarSet::default(),
-        };
+        let sent: VarSet = taking_values.iter().map(|name| self.variable(name)).collect();
         let takes_values = !sent.is_empty();
         let remote = Remote { pattern: hexad_sparql::service_text(inner), columns, is_silent, takes_values };
         require_bound_inside(inner)?;

@@ -14,7 +14,7 @@ use serde_json::value::RawValue;
 use super::json_text::JsonText;
 
 /// Gives `on_solution` the values of the variables `names` in each solution, and whether the head came before it. The
-/// terms may be invalid.
+/// terms may be invalid. It gives whether any bytes were no character.
 ///
 /// On an error, the solutions that it has been given are not the whole answer.
 pub(super) fn read_json_solutions(
@@ -22,14 +22,19 @@ pub(super) fn read_json_solutions(
     charset: Option<&str>,
     names: &[String],
     on_solution: impl FnMut(&[Option<Term>], bool) -> Result<()>,
-) -> Result<()> {
+) -> Result<bool> {
     fn invalid(error: impl ToString) -> Error {
         Error::Invalid(error.to_string())
     }
-    let mut json = serde_json::Deserializer::from_reader(BufReader::new(JsonText::new(document, charset)?));
+    let mut text = JsonText::new(document, charset)?;
+    let mut json = serde_json::Deserializer::from_reader(BufReader::new(&mut text));
     let mut answer = Answer { names, on_solution, has_head: false, has_bindings: false };
     Level::Document.of(&mut answer).deserialize(&mut json).and_then(|()| json.end()).map_err(invalid)?;
-    if answer.has_head && answer.has_bindings { Ok(()) } else { Err(invalid("it sent no table of results")) }
+    if answer.has_head && answer.has_bindings {
+        Ok(text.has_replaced)
+    } else {
+        Err(invalid("it sent no table of results"))
+    }
 }
 
 struct Answer<'a, F> {

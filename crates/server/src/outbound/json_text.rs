@@ -18,6 +18,8 @@ pub(super) struct JsonText<R> {
     repaired: Cursor<Vec<u8>>,
     is_in_string: bool,
     is_escaped: bool,
+    /// Whether any bytes have become U+FFFD.
+    pub has_replaced: bool,
 }
 
 impl<R: Read> JsonText<R> {
@@ -34,6 +36,7 @@ impl<R: Read> JsonText<R> {
             repaired: Cursor::default(),
             is_in_string: false,
             is_escaped: false,
+            has_replaced: false,
         })
     }
 
@@ -41,7 +44,8 @@ impl<R: Read> JsonText<R> {
         let mut raw = [0; READ_BYTES];
         let count = self.bytes.read(&mut raw)?;
         let mut text = String::with_capacity(decoder.max_utf8_buffer_length(count).expect("a small buffer"));
-        let (_, decoded, _) = decoder.decode_to_string(&raw[..count], &mut text, count == 0);
+        let (_, decoded, has_replaced) = decoder.decode_to_string(&raw[..count], &mut text, count == 0);
+        self.has_replaced |= has_replaced;
         assert_eq!(decoded, count, "there is room for all of it");
         // The library has no decoder for Latin-1, from which Windows-1252 differs in 27 characters.
         if self.is_latin1 && decoder.encoding() == WINDOWS_1252 {

@@ -4,6 +4,7 @@
 //! A request that could name any IRI could read this machine's files, and call whatever lies behind its
 //! firewall. So each has a list of allowed [`Places`], which is empty until an operator fills it.
 
+mod by_endpoint;
 mod credentials;
 mod json_solutions;
 mod json_text;

@@ -8,7 +8,7 @@ use std::io::{self, Read};
 
 use bytes::Bytes;
 use hexad_formats::read_xml_solutions;
-use hexad_model::{AnswerRows, Error, Result, TermParts, valid_blank_label};
+use hexad_model::{AnswerRows, BlankLabels, Error, Result, TermParts, valid_blank_label};
 use oxrdf::Term;
 use sparesults::QueryResultsFormat;
 use tokio::sync::mpsc;
@@ -31,24 +31,27 @@ pub(super) enum Step {
     /// The parser needs this much memory in all. The reply is empty, and comes once it is reserved.
     Reserve(usize),
     Piece(AnswerRows),
-    /// The last piece, or why the answer is not valid.
-    End(Result<AnswerRows>),
+    /// The last piece and whether any bytes were no character, or why the answer is not valid.
+    End(Result<(AnswerRows, bool)>),
 }
 
 /// Starts a parser, and gives its steps and the way to reply to them. It stops when those are dropped.
 ///
-/// Blank node labels mean nothing outside their answer, so each gets `scope` in front.
+/// Blank node labels mean nothing outside their answer, so each gets `scope` in front. With `new_labels`, the endpoint's
+/// own are not kept, since they may tell how many other nodes it has.
 pub(super) fn start(
     format: QueryResultsFormat,
     charset: Option<String>,
     columns: Vec<String>,
     scope: u128,
+    new_labels: Option<BlankLabels>,
 ) -> io::Result<(mpsc::Receiver<Step>, mpsc::Sender<Bytes>)> {
     let ((steps, step_receiver), (reply_sender, replies)) = (mpsc::channel(1), mpsc::channel(1));
     let parser = RefCell::new(Parser {
         steps,
         replies,
         scope,
+        new_labels,
         piece: AnswerRows { width: columns.len(), ..AnswerRows::default() },
         chunk: Bytes::new(),
         unparsed_bytes: 0,
@@ -70,7 +73,7 @@ pub(super) fn start(
             read_json_solutions(Body(&parser), charset.as_deref(), &columns, add)
         };
         let Parser { steps, piece, .. } = parser.into_inner();
-        steps.blocking_send(Step::End(outcome.map(|()| piece))).ok();
+        steps.blocking_send(Step::End(outcome.map(|has_replaced| (piece, has_replaced)))).ok();
     })?;
     Ok((step_receiver, reply_sender))
 }
@@ -79,6 +82,7 @@ struct Parser {
     steps: mpsc::Sender<Step>,
     replies: mpsc::Receiver<Bytes>,
     scope: u128,
+    new_labels: Option<BlankLabels>,
     piece: AnswerRows,
     /// What is left of the last chunk.
     chunk: Bytes,
@@ -133,9 +137,11 @@ impl Parser {
             piece.cells.push(term.map_or(AnswerRows::UNBOUND, |_| piece.terms.len() as u32));
             match term.map(|term| TermParts::from(term.as_ref())) {
                 Some(TermParts::Blank(label)) => {
-                    piece
-                        .terms
-                        .push_parts(TermParts::Blank(&format!("s{scope:032x}{}", valid_blank_label(label))));
+                    let label = match &self.new_labels {
+                        Some(labels) => format!("s{scope:032x}{}", labels.of(label.as_bytes())),
+                        None => format!("s{scope:032x}{}", valid_blank_label(label)),
+                    };
+                    piece.terms.push_parts(TermParts::Blank(&label));
                 }
                 Some(parts) => piece.terms.push_remote(parts),
                 None => {}
