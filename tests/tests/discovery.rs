@@ -207,3 +207,18 @@ fn no_version_is_agreed_on_that_has_batches() {
         assert_eq!(reply.json()["result"]["protocolVersion"], agreed);
     }
 }
+
+#[test]
+fn a_resource_with_many_labels_is_one_hit_and_an_unknown_class_is_an_error() {
+    let cluster = Cluster::start(1);
+    let labels = String::from_iter((0..200).map(|n| format!(", 'BRCA1'@x-l{n}")));
+    let data = format!(
+        "<urn:gene> a <urn:Gene>; <urn:label> 'BRCA1' {labels} . <urn:protein> <urn:label> 'BRCA1 protein'"
+    );
+    cluster.update(1, &format!("INSERT DATA {{ {data} }}")).ok();
+    let found = answer(&cluster, "find", json!({ "name": "BRCA1" }));
+    let resources = Vec::from_iter(found["hits"].as_array().unwrap().iter().map(|hit| &hit["resource"]));
+    assert!(resources == ["<urn:gene>", "<urn:protein>"] && found["is_cut"] == false, "{found}");
+    assert_eq!(answer(&cluster, "schema", json!({ "class": "urn:Gene" }))["classes"][0]["members"], 1);
+    assert_eq!(call(&cluster, "schema", json!({ "class": "ex:Gene" })).json()["result"]["isError"], true);
+}

@@ -1,9 +1,10 @@
 //! The tools. Each reads one snapshot with the client's rights, and gives no more than a model can take in.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use hexad_model::Error;
-use hexad_node::Statement;
+use hexad_node::{Rows, Statement};
 use hexad_plan::RowOrder;
 use hexad_sparql::Reserve;
 use oxrdf::{Literal, Term};
@@ -22,6 +23,9 @@ use crate::{Problem, inference, plans, prefixes};
 
 const ROWS_MAX: usize = 1_000;
 const HITS_MAX: usize = 20;
+/// `find` asks for so many times more texts while they belong to too few resources.
+const TEXTS_GROWTH: usize = 8;
+const TEXTS_MAX: usize = 10_000;
 /// Of each list in an answer.
 const LIST_BYTES_MAX: usize = 64 << 10;
 
@@ -123,6 +127,12 @@ fn spelt(cell: &Option<Term>) -> Value {
     cell.as_ref().map(Term::to_string).into()
 }
 
+/// The first row for each value of the first column.
+fn best_of_each(found: &Rows) -> impl Iterator<Item = &[Option<Term>]> {
+    let mut seen = HashSet::new();
+    found.iter().filter(move |&row| seen.insert(&row[0]))
+}
+
 impl Exchange {
     async fn query(
         &self,
@@ -178,6 +188,11 @@ impl Exchange {
         data.refuse_absent(reading).await?;
         let schema = Schema::read(reading, &data, is_exact).await?;
         let (only, mut is_cut) = (class.map(|class| format!("<{}>", bare(class))), schema.is_cut);
+        if let Some(class) = only.as_ref().filter(|only| schema.classes.iter().all(|it| it.0 != **only)) {
+            return Err(Problem::bad_request(format!(
+                "the schema lists no class {class:.300}; give a whole IRI from its list"
+            )));
+        }
         let classes = schema
             .classes
             .iter()
@@ -216,14 +231,14 @@ impl Exchange {
     async fn find(&self, reading: &Reading, name: &str) -> Result<Value, Problem> {
         self.note.iter().for_each(|note| note.reads(Data::Union.graphs()));
         let sign = |it: char| it.is_ascii_punctuation().then_some('\\').into_iter().chain([it]);
-        let words = String::from_iter(name.trim().to_lowercase().chars().flat_map(sign));
-        let search = async |words: &str| {
+        let mut words = String::from_iter(name.trim().to_lowercase().chars().flat_map(sign));
+        let search = async |words: &str, texts: usize| {
             let query = format!(
                 "SELECT ?s ?p ?text ?score (SAMPLE(?c) AS ?class) {{
                    (?s ?score ?text) <http://jena.apache.org/text#query> ({} {}) . ?s ?p ?text OPTIONAL {{ ?s a ?c }}
                  }} GROUP BY ?s ?p ?text ?score ORDER BY DESC(?score) ?s ?p",
                 Literal::from(words),
-                HITS_MAX + 1
+                texts
             );
             let parse = move |reserve: Reserve<'_>| hexad_sparql::parse_query_within(&query, None, reserve);
             let (query, memory) =
@@ -233,9 +248,20 @@ impl Exchange {
                 })?;
             reading.run(Statement::Unordered(Arc::new(query)), true, memory.bytes()).await
         };
-        let mut found = search(&words).await?;
+        let mut texts = HITS_MAX + 1;
+        let mut found = search(&words, texts).await?;
         if found.count == 0 && words.ends_with(char::is_alphanumeric) {
-            found = search(&format!("{words}*")).await?;
+            words.push('*');
+            found = search(&words, texts).await?;
+        }
+        // One resource may have the name in many languages.
+        while found.count >= texts
+            && texts < TEXTS_MAX
+            && !found.is_cut
+            && best_of_each(&found).count() <= HITS_MAX
+        {
+            texts *= TEXTS_GROWTH;
+            found = search(&words, texts).await?;
         }
         let hit = |row: &[Option<Term>]| {
             let score = if let Some(Term::Literal(score)) = &row[3] {
@@ -246,7 +272,7 @@ impl Exchange {
             let text = row[2].as_ref().map(|it| format!("{:.500}", it.to_string()));
             json!({ "resource": spelt(&row[0]), "property": spelt(&row[1]), "text": text, "score": score, "class": spelt(&row[4]) })
         };
-        let mut is_cut = found.is_cut;
-        Ok(json!({ "hits": bounded(found.iter().map(hit), HITS_MAX, &mut is_cut), "is_cut": is_cut }))
+        let mut is_cut = found.is_cut || found.count >= texts;
+        Ok(json!({ "hits": bounded(best_of_each(&found).map(hit), HITS_MAX, &mut is_cut), "is_cut": is_cut }))
     }
 }
