@@ -4,6 +4,7 @@
 //! [`Env::start`] backs them with the real things. [`sim::World`] backs them with simulated ones, so that
 //! a whole cluster of the same code runs on one thread, under faults that a seed replays.
 
+mod cache_shares;
 mod cpu;
 mod descriptors;
 mod disk;
@@ -23,6 +24,7 @@ mod threads;
 mod waits;
 mod wall_clock;
 
+pub use cache_shares::CacheShare;
 pub use cpu::Cpu;
 pub use descriptors::Descriptors;
 pub use disk::{Disk, DiskMutex, DiskQuota, DiskSickness, File, ScratchFile, sync_ancestors};

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use hexad_model::{Error, Result};
 use hexad_node::Statement;
 use hexad_plan::{Prepared, RowOrder};
-use hexad_runtime::{Memory, Pool, Reservation};
+use hexad_runtime::{CacheShare, Memory, Pool, Reservation};
 use hexad_sparql::{Parameterised, Reserve, parameterise, parse_parameterised, parse_query_within};
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
@@ -20,8 +20,6 @@ use spargebra::algebra::QueryDataset;
 
 use crate::results::Shape;
 
-/// The part of the cache pool that goes to plans, as its inverse.
-const POOL_SHARE_INVERSE: usize = 32;
 /// Room for about two thousand plans.
 const CACHE_BYTES_MAX: usize = 32 << 20;
 /// Longer queries mostly hold lists of values, which are rarely sent twice.
@@ -96,7 +94,7 @@ pub struct Plans {
 
 impl Plans {
     pub fn new(memory: &Memory) -> Self {
-        let bytes = (memory.limit(Pool::Cache) / POOL_SHARE_INVERSE).min(CACHE_BYTES_MAX);
+        let bytes = CacheShare::Plans.bytes_max(memory).min(CACHE_BYTES_MAX);
         let mut reservation = memory.empty(Pool::Cache);
         reservation.force_grow(bytes);
         // A hit takes only a shared lock, and each shard would have to be large enough for the largest plan.

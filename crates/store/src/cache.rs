@@ -16,7 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 
-use hexad_runtime::{Memory, Pool, Reservation, prefetch};
+use hexad_runtime::{CacheShare, Memory, Pool, Reservation, prefetch};
 use parking_lot::Mutex;
 
 use crate::codec::LONG_BYTES;
@@ -33,8 +33,6 @@ const KEPT_ONE_IN: u64 = 8;
 const FULL_BELOW_PARTS: usize = 16;
 /// It gives back this part of it more than it must.
 const REPAID_PARTS: usize = 256;
-/// Bloom filters may take this part of it.
-const FILTERS_PART: usize = 8;
 
 /// One for each node, shared by its shards. So it also carries the few figures that they have in common.
 #[derive(Clone)]
@@ -260,7 +258,7 @@ impl Cache {
 
     /// A few large filters must not keep out the many small ones, each of which saves as much.
     fn filter_bytes_max(&self, used: usize) -> usize {
-        (self.0.memory.limit(Pool::Cache) / FILTERS_PART).saturating_sub(used) / 8
+        CacheShare::BloomFilters.bytes_max(&self.0.memory).saturating_sub(used) / 8
     }
 
     /// Blocks read from disk so far.

@@ -5,7 +5,7 @@
 //! That holds for good, because a stored id keeps its term.
 
 use hexad_model::{AllowedGraphs, Id, Result};
-use hexad_runtime::{Memory, Pool, Reservation};
+use hexad_runtime::{CacheShare, Memory, Pool, Reservation};
 use parking_lot::RwLock;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -13,8 +13,6 @@ use super::Site;
 use crate::physical::{GraphSet, Graphs};
 use crate::rows::Batch;
 
-/// The most that verdicts take of the cache pool, as its inverse. On the smallest node that is room for over 100,000.
-const POOL_SHARE_INVERSE: usize = 4;
 /// An entry and its control byte, in a table that has just doubled.
 const VERDICT_BYTES: usize = 39;
 const TABLE_BYTES: usize = 256;
@@ -33,7 +31,7 @@ struct Tables {
 impl Verdicts {
     pub fn new(memory: &Memory) -> Self {
         let tables = Tables { by_rules: FxHashMap::default(), reservation: memory.empty(Pool::Cache) };
-        Self { tables: tables.into(), bytes_max: memory.limit(Pool::Cache) / POOL_SHARE_INVERSE }
+        Self { tables: tables.into(), bytes_max: CacheShare::Verdicts.bytes_max(memory) }
     }
 
     /// When it is full it forgets all. Tracking which entries are used would cost every row a write.
@@ -169,7 +167,7 @@ fn the_smallest_node_remembers_100_000_verdicts_and_never_more_than_its_share() 
     let graphs = Vec::from_iter((1..1_000_000).map(|number| Id::from_parts(1, number)));
     for (index, some) in graphs.chunks(1_000).enumerate() {
         verdicts.remember(&allowed, &Vec::from_iter(some.iter().map(|&graph| (graph, false))));
-        assert!(memory.used(Pool::Cache) <= memory.limit(Pool::Cache) / POOL_SHARE_INVERSE);
+        assert!(memory.used(Pool::Cache) <= CacheShare::Verdicts.bytes_max(&memory));
         if index == 99 {
             let mut filter = GraphFilter::default();
             filter.recall(&verdicts, &allowed, &graphs[..100_001]);

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use hexad_model::{Commit, Id};
-use hexad_runtime::{Env, Message, Pool, Reservation, TrafficClass};
+use hexad_runtime::{CacheShare, Env, Message, Pool, Reservation, TrafficClass};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -14,8 +14,6 @@ use crate::rows::Batch;
 
 /// A larger copy is not sent, so that it needs no reservation on its way.
 pub(crate) const SHARED_EDGES_MAX: usize = 32 << 10;
-/// The copies may take one part in so many of the memory for caches.
-const POOL_PARTS: usize = 32;
 const COPIES_MAX: usize = 32;
 
 /// The triples of one predicate, as edges.
@@ -65,7 +63,7 @@ pub(super) fn serve(env: &Env) {
         reservation.force_grow(copy.edges.size_bytes());
         copies.retain(|(other, ..)| *other != set);
         copies.push((set, copy, reservation));
-        let bytes_max = memory.limit(Pool::Cache) / POOL_PARTS;
+        let bytes_max = CacheShare::EdgeCopies.bytes_max(&memory);
         while copies.len() > COPIES_MAX
             || copies.iter().map(|(.., held)| held.bytes()).sum::<usize>() > bytes_max
         {

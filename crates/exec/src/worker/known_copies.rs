@@ -2,12 +2,10 @@
 
 use std::sync::Arc;
 
-use hexad_runtime::{Memory, Pool, Reservation};
+use hexad_runtime::{CacheShare, Memory, Pool, Reservation};
 use hexad_store::{Class, MemberSet};
 use parking_lot::Mutex;
 
-/// They may take one part in so many of [`Pool::Cache`].
-const POOL_PARTS: usize = 16;
 /// What it spends on a class, beside its bitmap.
 const CLASS_BYTES: usize = 256;
 /// They are searched one by one.
@@ -33,7 +31,7 @@ impl KnownCopies {
 
     /// Keeps a set, unless that would displace most others.
     pub fn keep(&self, class: Class, set: &Arc<MemberSet>) {
-        let (mut all, bytes_max) = (self.all.lock(), self.memory.limit(Pool::Cache) / POOL_PARTS);
+        let (mut all, bytes_max) = (self.all.lock(), CacheShare::MemberSets.bytes_max(&self.memory));
         all.retain(|(known, ..)| *known != class);
         if set.size_bytes() <= bytes_max / 2 {
             // The block cache evicts to make up for it.

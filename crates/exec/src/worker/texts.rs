@@ -14,14 +14,12 @@
 use std::sync::Arc;
 
 use hexad_model::{Id, Result, TermList, TermRef};
-use hexad_runtime::{Memory, Pool, Reservation};
+use hexad_runtime::{CacheShare, Memory, Pool, Reservation};
 use hexad_store::Snapshot;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use rustc_hash::FxBuildHasher;
 
-/// It takes one part in so many of [`Pool::Cache`].
-const POOL_PARTS: usize = 16;
 /// A longer term would displace many, and takes longer to copy than to find.
 const TERM_BYTES_MAX: usize = 512;
 /// What the cache and the allocator spend on an entry, beside its text.
@@ -53,7 +51,7 @@ pub(crate) struct TextCache {
 
 impl TextCache {
     pub fn new(memory: &Memory) -> Self {
-        let (bytes, mut reservation) = (memory.limit(Pool::Cache) / POOL_PARTS, memory.empty(Pool::Cache));
+        let (bytes, mut reservation) = (CacheShare::Texts.bytes_max(memory), memory.empty(Pool::Cache));
         reservation.force_grow(bytes);
         let options = OptionsBuilder::new()
             .shards(LOCKS)

@@ -2,13 +2,11 @@
 //! holds until the next.
 
 use hexad_model::{Commit, Id, Purge, TermRef, Vintage};
-use hexad_runtime::{Memory, Pool, Reservation};
+use hexad_runtime::{CacheShare, Memory, Pool, Reservation};
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use rustc_hash::FxBuildHasher;
 
-/// The part of the cache pool that goes to terms, as its inverse. Blocks get the rest.
-const POOL_SHARE_INVERSE: usize = 8;
 /// Longer terms are prose, which is rarely written twice.
 const TERM_BYTES_MAX: usize = 200;
 /// What the cache and the allocator spend on an entry, beside its text.
@@ -32,7 +30,7 @@ pub(super) struct TermCache {
 
 impl TermCache {
     pub fn new(memory: &Memory) -> Self {
-        let bytes = memory.limit(Pool::Cache) / POOL_SHARE_INVERSE;
+        let bytes = CacheShare::TermIds.bytes_max(memory);
         let mut reservation = memory.empty(Pool::Cache);
         reservation.force_grow(bytes);
         let options = OptionsBuilder::new()

@@ -1,7 +1,7 @@
 //! The keys that a provider listed at one time, and checking a JWT with them.
 
 use hexad_model::OidcProvider;
-use hexad_runtime::{Memory, Pool, Reservation};
+use hexad_runtime::{CacheShare, Memory, Pool, Reservation};
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::jwk::{Jwk, KeyAlgorithm, KeyOperations, PublicKeyUse};
 use jsonwebtoken::{Algorithm, AlgorithmFamily, DecodingKey, Validation};
@@ -16,8 +16,6 @@ use crate::access::Subject;
 
 /// How far the provider's clock may be ahead of ours, for `nbf`.
 const CLOCK_SKEW_SECONDS: u64 = 30;
-/// The part of the cache pool that goes to JWTs that have been checked, as its inverse.
-const POOL_SHARE_INVERSE: usize = 64;
 /// A hash, a subject, and what the cache spends on them.
 const ENTRY_BYTES: usize = 768;
 /// 114 bytes in Base64. The header does not name the curve.
@@ -112,8 +110,7 @@ pub struct KeySet {
 
 impl KeySet {
     pub fn new(provider: OidcProvider, listed: &[Jwk], listed_at: Instant, memory: &Memory) -> Self {
-        let (bytes, mut reservation) =
-            (memory.limit(Pool::Cache) / POOL_SHARE_INVERSE, memory.empty(Pool::Cache));
+        let (bytes, mut reservation) = (CacheShare::CheckedJwts.bytes_max(memory), memory.empty(Pool::Cache));
         reservation.force_grow(bytes);
         let options = OptionsBuilder::new()
             .shards(1)

@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 
 use hashbrown::HashTable;
 use hexad_model::{Order, Result};
-use hexad_runtime::{Pool, Reservation};
+use hexad_runtime::{CacheShare, Pool, Reservation};
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 
@@ -18,8 +18,6 @@ use crate::run::Run;
 use crate::snapshot::View;
 use crate::{Cache, ShardStore};
 
-/// The structures of all of a node's stores may take one part in this many of the cache.
-const CACHE_PARTS: u64 = 2;
 /// Nothing is priced before it would have saved this much.
 const WORK_MIN: u64 = 8 << 10;
 /// A reader makes no structure that takes more.
@@ -158,7 +156,8 @@ impl Room<'_> {
     /// The greatest worth among the structures that would have to go for `bytes`. `None` if that would be too great.
     fn displaced(&self, slots: &HashTable<Slot>, bytes: u64) -> Option<f64> {
         let (cache, memory) = (&self.shelf.cache, self.shelf.cache.memory());
-        let budget = if memory.is_short_of(0) { 0 } else { memory.limit(Pool::Cache) as u64 / CACHE_PARTS };
+        let budget =
+            if memory.is_short_of(0) { 0 } else { CacheShare::DerivedStructures.bytes_max(memory) as u64 };
         let mut lacking = cache.derived_bytes().saturating_add(bytes).saturating_sub(budget);
         if lacking == 0 {
             return Some(-1.0);

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use hexad_model::{Commit, GraphTarget, Id, Order, Result, Side};
-use hexad_runtime::{Pool, Reservation};
+use hexad_runtime::{CacheShare, Pool, Reservation};
 use parking_lot::Mutex;
 
 use super::part::Part;
@@ -18,8 +18,6 @@ use crate::snapshot::View;
 use crate::{Cache, Matches, ShardStore, Snapshot};
 
 const QUESTIONS_MAX: usize = 32;
-/// The counts of all of a node's stores may take one part in this many of the cache.
-const CACHE_PARTS: u64 = 8;
 /// They are found in one step, and take 40 bytes each.
 const CLEARED_QUADS_MAX: usize = 16 << 10;
 /// A count is dropped once it has been brought up to date so often with nobody asking.
@@ -130,7 +128,7 @@ impl KeptCounts {
         let counts = known.map(|known| known.counts).filter(|known| known.at >= view.at).or_else(|| {
             let (bytes, gauge) =
                 (size_of::<Kept>() + size_of::<Counts>() + size_of_val(groups), self.cache.count_bytes());
-            (gauge.get() + bytes as u64 <= view.memory.limit(Pool::Cache) as u64 / CACHE_PARTS).then(|| {
+            (gauge.get() + bytes as u64 <= CacheShare::Counts.bytes_max(&view.memory) as u64).then(|| {
                 let charge = Some((self.cache.charge(bytes), gauge.add(bytes as u64)));
                 Arc::new(Counts { at: view.at, groups: groups.to_vec(), charge })
             })

@@ -6,7 +6,7 @@ use hexad_model::{
     Erasure, Format, GraphTarget, Id, Inline, Order, Quad, ShardChanges, ShardId, Side, Term, TermKind,
     TermList,
 };
-use hexad_runtime::{Env, Pool, sim};
+use hexad_runtime::{CacheShare, Env, Pool, sim};
 use hexad_store::{Cache, Class, Domain, Matches, ShardStore, Snapshot};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -275,8 +275,9 @@ fn a_narrow_shard_gets_a_column_of_a_byte_and_a_bitmap_of_a_bit_for_each_id_whic
 #[test]
 fn structures_keep_to_their_budget_and_the_most_useful_stay() {
     sim::run(0, async |world| {
-        let env = world.start_with_memory(1, 28 << 20);
-        let (cache, budget) = (Cache::new(&env.memory), env.memory.limit(Pool::Cache) as u64 / 2);
+        let env = world.start_with_memory(1, 52 << 20);
+        let (cache, budget) =
+            (Cache::new(&env.memory), CacheShare::DerivedStructures.bytes_max(&env.memory) as u64);
         let fitting = budget / (MEMBERS * 5 / 4);
         let store = dense_store(&env, &cache, fitting + 1);
         (1..=fitting + 1).for_each(|predicate| seek(&store, predicate, 4_000 - predicate));

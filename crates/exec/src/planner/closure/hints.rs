@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use hexad_model::{Id, Result};
 use hexad_plan::{Graph, Kind, Plan, Slot, Var};
-use hexad_runtime::{Memory, Pool, Reservation};
+use hexad_runtime::{CacheShare, Memory, Pool, Reservation};
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
@@ -24,8 +24,6 @@ use crate::physical::GraphSet;
 use crate::planner::{Fragment, Planner};
 use crate::rows::Batch;
 
-/// The copies may take one part in so many of the memory for caches.
-const HINTS_SHARE: usize = 16;
 /// A copy may have one edge for so much of their memory. It then takes about a third of that.
 const EDGE_BYTES: usize = 48;
 const ENTRY_BYTES: usize = 256;
@@ -101,7 +99,7 @@ pub(crate) struct Hints {
 
 impl Hints {
     pub fn new(memory: &Memory) -> Self {
-        let bytes = memory.limit(Pool::Cache) / HINTS_SHARE;
+        let bytes = CacheShare::Hierarchies.bytes_max(memory);
         // With one shard, a single copy may take most of the room.
         let options = OptionsBuilder::new()
             .shards(1)
