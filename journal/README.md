@@ -90,6 +90,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Placement, health and hubs](placement-and-hubs.md), and [when a voter may call itself ready](voter-leases.md)
 - [Catch-up and repair](catch-up-and-repair.md), [repair at full size](repair-at-size.md), and [moving and splitting shards](moving-shards.md)
 - [More copies, not more shards](more-copies.md), and [extra replicas of busy shards](extra-replicas.md)
+- [Bringing the placement to rest](placement-at-rest.md): passing bytes, needs that must last, and what gives way
 - [The transport](transport.md) and what its queues may hold, [datagrams and pings](datagrams.md), [the allocator](allocator.md), [starting a thousand nodes](launcher.md)
 - [Reading and writing RDF](reading-rdf.md): one reader, one definition of a valid term; [data as it is published](published-data.md); and [whole backups](backups.md)
 - [Tables in](tables-in.md), [data frames and readable Turtle out](data-frames.md), and [all of JSON-LD](json-ld-whole.md)

@@ -712,3 +712,8 @@ Somebody who did not change it has read it. Each run now tries forty times the c
 
 `each_route_that_gives_data_leaves_a_record_with_its_graphs` expected the record of an `explain` to have only the graph that its query names. That was [the bug](bugs/AC14-audit-goes-by-status.md), since a plan's estimates count every graph.
 The case now expects all graphs, and the list for another graph has one record more. Both are still exact.
+
+## Extras without an overload
+
+The two tests of `crates/node/tests/replicas/extras.rs` that need extras send light traffic, which [no longer brings any](bugs/LM4-extras-come-and-go.md). They now set `extra_replicas_from_waits_ms` to 0. Their traffic, faults and limits are unchanged.
+The model of the leader's review now treats what the nodes say as having lasted for a day, since a review no longer acts on one reading. Its cases and expectations are unchanged, and `passing.rs` beside it tests the times.

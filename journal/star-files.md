@@ -88,6 +88,18 @@ A join [notes](../crates/exec/src/worker/origins.rs) beside which subject it has
 So now a node that has had a query in the last 30 s rests for 19 times a step's work and 0.2 s for each shard, and makes one call at a time. One that serves such calls rests too. An extra replica waits ten minutes, and the default is 32 shards.
 None of that has been measured on real machines. **By arithmetic a full-sized replica needs about ten minutes at rest, and hours beside queries.** The gain there, up to 12 ms of 61, has not been measured either.
 
+## Off by default
+
+The first run with default settings on shards of 10 GB, on 99 machines, had 57 GB of star files six minutes after the load and 59 GB 24 minutes later, with as many triples waiting. They gave nothing there.
+Tests on one machine found why, and more:
+
+- With bands, the census counts again on every shard after each commit, and that counts as a query. So a cluster that only takes writes never counts as idle, and keeps the slow pace.
+- A term of up to 4 KiB is copied into every block that has a subject of it, and nothing bounds the total. Abstracts took 102 bytes a triple, and shared texts 467.
+- They [kept purged triples](bugs/QP2-purge-misses-copies.md), and [made loads fail](bugs/PL3-optional-work-gives-way.md). Both are mended.
+
+So `star_files_shards_min` has no default any more, and a node without it removes the files that it finds. That costs a wide cluster one round trip in most queries, where the files had been finished.
+The first two points are not mended: whoever sets it meets them. The code stays until its gain has been measured at size.
+
 ## What remains
 
 - The subjects that a backward hop finds are on no star of that shard, and neither are the values of a predicate that has over 64.

@@ -60,8 +60,12 @@ impl DemandMeter {
     }
 
     pub fn read(&self, window: Duration) -> Demand {
-        let (work, memory) =
-            (Duration::from_micros(self.work_us.load(Relaxed)), window.saturating_mul(LASTING_WINDOWS));
+        self.read_total(Duration::from_micros(self.work_us.load(Relaxed)), window)
+    }
+
+    /// As [`DemandMeter::read`], for a caller that keeps the sum of all `work` itself.
+    pub fn read_total(&self, work: Duration, window: Duration) -> Demand {
+        let memory = window.saturating_mul(LASTING_WINDOWS);
         let readings = &mut *self.readings.lock();
         let elapsed = readings.sampled_at.elapsed();
         if elapsed > window / SAMPLES as u32 {

@@ -58,7 +58,7 @@ pub use placement::{PlacementOrder, choose_voters, initial_placement, is_vote_st
 pub use purge::{Requests, Surroundings};
 pub use query::{Answer, Confirmation, QueryRequest, ReadScope, SnapshotChoice};
 pub use reader::{Bound, Question, Reader, Rows};
-pub use replicas::Replicas;
+pub use replicas::{DiskUse, Replicas};
 pub use status::{NodeState, NodeStatus, ReplicaState, ReplicaStatus};
 pub use update::{
     Existence, GraphDigest, GraphVersions, PendingKey, Precondition, UpdateRequest, Updated, check_rights,

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hexad_log::{ClearRoom, VOTER_FREE_BYTES_MIN};
-use hexad_model::{Commit, Layout, NodeId, Placement, Replica, Shard, ShardId};
+use hexad_model::{Commit, Format, Layout, NodeId, Placement, Replica, Shard, ShardId};
 use hexad_runtime::{DiskSickness, Message, TrafficClass};
 use hexad_stored::is_default;
 use serde::{Deserialize, Serialize};
 
 use crate::placement::StalledRepair;
-use crate::{Demand, Node};
+use crate::{Demand, DiskUse, Node};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -42,12 +42,35 @@ pub struct NodeStatus {
     /// How much of its cores it has used in about the last minute.
     #[serde(default, skip_serializing_if = "is_default")]
     pub cpu_percent: u8,
+    /// For how many milliseconds a second queries have waited for each of its cores, in about the last `demand_window`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub core_waits_ms: u32,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub disk_use: DiskUse,
+    /// Whether it may still have files from before the last purge.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_purging: bool,
 }
 
 impl NodeStatus {
     /// The room that it has for a new replica.
     pub(crate) fn usable_bytes(&self) -> u64 {
         if self.has_kept_failing { 0 } else { self.free_bytes }
+    }
+
+    /// As [`NodeStatus::usable_bytes`], once its extra has given way.
+    pub(crate) fn usable_bytes_without_extras(&self) -> u64 {
+        self.usable_bytes_if(self.disk_use.free_bytes_without_extras)
+    }
+
+    /// As [`NodeStatus::usable_bytes`], once all has gone that will.
+    pub(crate) fn usable_bytes_at_rest(&self) -> u64 {
+        self.usable_bytes_if(self.disk_use.free_bytes_at_rest)
+    }
+
+    /// A disk that takes no writes may seem to have room all the same, as under a quota.
+    fn usable_bytes_if(&self, free_bytes: u64) -> u64 {
+        if self.usable_bytes() == 0 { 0 } else { self.usable_bytes().max(free_bytes) }
     }
 
     /// A voter that is short of room counts for no write, and only makes the majority larger. So it must have enough
@@ -175,6 +198,7 @@ impl Node {
         } else {
             NodeState::CatchingUp
         };
+        let is_v18 = layout.format >= Format::V18;
         NodeStatus {
             id: me.id,
             zone: me.zone.clone(),
@@ -197,6 +221,9 @@ impl Node {
             clear_room: self.clear_room(&layout, &replicas),
             replicas,
             cpu_percent: self.cpu_use.lock().percent(self.env().cpu.process_time()),
+            core_waits_ms: if is_v18 { self.replicas().core_waits_ms() } else { 0 },
+            disk_use: if is_v18 { self.replicas().disk_use() } else { DiskUse::default() },
+            is_purging: is_v18 && self.may_have_remains(layout.purge),
         }
     }
 

@@ -17,7 +17,7 @@ use super::chunks::{all_lists, open_shared};
 use super::jobs::RestoreWidth;
 use super::{JobOutcome, Place, PlaceAddress, ShardBackup};
 use crate::Node;
-use crate::load::{Call, StagedFiles, load_folder};
+use crate::load::{Call, StagedFiles, bytes_to_stage, load_folder};
 
 /// One is downloaded while the threads work on the others. Each lies on the disk until its new files are whole.
 const LISTS_AT_ONCE: usize = 3;
@@ -56,17 +56,25 @@ impl Call for StageBackup {
 
     async fn answer(self, node: &Node) -> Result<Self::Reply> {
         let (key, env, log) = ((self.load, self.shard), node.env().clone(), node.log().clone());
-        let job = self.run(env, log, node.replicas().cache().clone());
+        let (replicas, source_bytes) = (node.replicas().clone(), self.source_bytes());
+        let job = async move {
+            // For the backup's files, and for those that are made from them.
+            replicas.make_room(bytes_to_stage(source_bytes.saturating_mul(2))).await;
+            self.run(env, log, replicas.cache().clone()).await
+        };
         node.backup_jobs.staging.poll(node, key, Box::pin(job)).await
     }
 }
 
 impl StageBackup {
+    fn source_bytes(&self) -> u64 {
+        self.sources.iter().map(|source| source.size_bytes).sum()
+    }
+
     async fn run(self, env: Env, log: Log, cache: Cache) -> Result<StagedBackup> {
         let place = open_shared(&self.place, &env).await?;
-        let source_bytes: u64 = self.sources.iter().map(|source| source.size_bytes).sum();
         let staging = &Staging {
-            piece_bytes: (source_bytes / PIECES_PER_SHARD).clamp(PIECE_BYTES_MIN, PIECE_BYTES_MAX),
+            piece_bytes: (self.source_bytes() / PIECES_PER_SHARD).clamp(PIECE_BYTES_MIN, PIECE_BYTES_MAX),
             download: Semaphore::new(1),
             threads: Semaphore::new(RestoreWidth::of(&env).threads),
             call: self,

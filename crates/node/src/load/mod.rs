@@ -55,8 +55,8 @@ pub(crate) use quotas::Quotas;
 pub use small::{SENT_AFTER_HEADER, WriteLoad, WriteQuads};
 pub use staging::Upload;
 pub(crate) use staging::{
-    FOLDER, Partial, adopt, check_room, intact_files, is_staged, list as list_staged, load_folder,
-    open_staged, remove_all_but,
+    FOLDER, Partial, adopt, bytes_to_stage, check_room, intact_files, is_staged, list as list_staged,
+    load_folder, open_staged, remove_all_but,
 };
 pub(crate) use turns::give_turns;
 pub(crate) use writing::StagedFiles;

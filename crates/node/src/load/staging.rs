@@ -55,10 +55,15 @@ fn check_name(name: &str) -> Result<()> {
     }
 }
 
+/// The free bytes that a load needs to write so much more.
+pub(crate) fn bytes_to_stage(size_bytes: u64) -> u64 {
+    size_bytes.saturating_add(FREE_BYTES_MIN)
+}
+
 /// Fails unless a load may write so much more. This blocks.
 pub(crate) fn check_room(disk: &Disk, size_bytes: u64) -> Result<()> {
     let free_bytes = disk.free_bytes()?;
-    if free_bytes < size_bytes.saturating_add(FREE_BYTES_MIN) {
+    if free_bytes < bytes_to_stage(size_bytes) {
         return Err(Error::Disk(format!("no room for {size_bytes} bytes: {free_bytes} are free")));
     }
     Ok(())
@@ -265,6 +270,7 @@ impl Upload {
         if !node.log().layout_at_least(load).await?.loads.contains(&load) {
             return Err(Error::Unavailable(format!("load {load} has ended")));
         }
+        node.replicas().make_room(bytes_to_stage(size_bytes)).await;
         let env = node.env().clone();
         let (own_env, log, name) = (env.clone(), node.log().clone(), name.to_owned());
         let create = move || Partial::create(&own_env, &log, (load, shard), &name, size_bytes);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use hexad_log::{ClearRoom, Outcome, Record};
-use hexad_model::{Commit, Error, Format, NodeId, Placement, Result};
+use hexad_model::{Commit, Error, Format, Layout, NodeId, Placement, Purge, Result};
 use hexad_runtime::{Message, TrafficClass};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -17,9 +17,10 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::lease::{AskLease, Grant};
 use super::pending_votes::{VoteIsDue, VotersStay, due_a_vote};
-use super::review::{Observation, Review, StalledRepair};
+use super::review::{ExtraRules, Needs, Observation, Review, StalledRepair};
+use crate::replicas::BUSY_BYTES_PER_SECOND;
 use crate::status::AskStatus;
-use crate::{Node, NodeState, NodeStatus};
+use crate::{Node, NodeState, NodeStatus, Settings};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// So many members are asked at once, this far apart. A thousand answers would hold up the log, and each alone would wake it.
@@ -33,6 +34,8 @@ const APPEND_TIMEOUT: Duration = Duration::from_secs(10);
 const SICKNESS_TOLERATED: Duration = Duration::from_secs(15);
 /// A node that cannot write is replaced only by one that has room for twice this, and so is not about to be full too.
 const RELIEF_BYTES_MIN: u64 = 64 << 20;
+/// Room must have been short for the time of so many reviews, by default three minutes, before a shard is split or moved for it.
+const SHORTAGE_REVIEWS: u32 = 90;
 
 /// For how long leaders have watched each silent member. The leader tells the other voters after each review,
 /// or a cluster whose leader keeps changing would never replace a node.
@@ -85,6 +88,9 @@ pub(crate) async fn control(node: Arc<Node>) {
         let node = this.clone();
         async move { node.log().layout_at_least(version).await.map(drop) }
     });
+    let mut needs = Needs::default();
+    // A small purge can erase its terms between two reviews, and would still wait for the copies that it has met.
+    let mut heeded_purge = node.log().layout().purge;
     loop {
         let (began, term) = (Instant::now(), node.log().status().term);
         let is_urgent = node.log().layout().placement.indispensable_zone().is_some();
@@ -92,6 +98,8 @@ pub(crate) async fn control(node: Arc<Node>) {
         sleep(if is_urgent { interval.min(URGENT_INTERVAL) } else { interval }).await;
         if !node.log().status().is_leader {
             node.stalled_repairs.lock().clear();
+            needs = Needs::default();
+            heeded_purge = node.log().layout().purge;
             continue;
         }
         let layout = node.log().layout();
@@ -114,7 +122,9 @@ pub(crate) async fn control(node: Arc<Node>) {
             shard_bytes_max: node.settings().shard_bytes_max,
             has_bands: !layout.bands.is_empty(),
             splits_from: layout.allows_splits().then_some(layout.version),
-            busy_from: node.settings().busy_from().filter(|_| layout.format >= Format::V17),
+            extra_rules: extra_rules(node.settings(), &layout, heeded_purge),
+            needs: &needs,
+            shortage_time: interval.saturating_mul(SHORTAGE_REVIEWS),
         };
 
         tell_those_due_a_vote(&node, &review, layout.version, &layout.placement);
@@ -122,6 +132,7 @@ pub(crate) async fn control(node: Arc<Node>) {
         // A vote goes in a record of its own, so that the log's refusing it holds up no repair. It is changed in the
         // same review, because writes may be waiting for it while the repairs go on for hours.
         let (mut version, mut placement) = (layout.version, layout.placement.clone());
+        let mut has_failed = false;
         for step in [Review::next_replicas, Review::next_voters] {
             let Some(next) = step(&review, &placement).map(Arc::new) else { continue };
             let record = Record::SetPlacement { layout_version: version, placement: next.clone() };
@@ -132,12 +143,26 @@ pub(crate) async fn control(node: Arc<Node>) {
                 }
                 outcome => {
                     tracing::debug!(?outcome, "the placement was not changed");
+                    has_failed = true;
                     break;
                 }
             }
         }
         note_stalled_repairs(&node, review.stalled_repairs(&placement));
+        needs = review.needs_after(watched, &layout.placement);
+        if !has_failed {
+            heeded_purge = layout.purge;
+        }
     }
+}
+
+fn extra_rules(settings: &Settings, layout: &Layout, heeded_purge: Purge) -> Option<ExtraRules> {
+    Some(ExtraRules {
+        busy_from: settings.busy_from().filter(|_| layout.format >= Format::V17)?,
+        waits_from_ms: settings.extra_replicas_from_waits_ms,
+        copy_bytes_per_second: settings.copy_bytes_per_second.min(BUSY_BYTES_PER_SECOND),
+        is_erasing: layout.purge.is_erasing() || layout.purge != heeded_purge,
+    })
 }
 
 /// Logs each when it begins, and not at every review.

@@ -2,20 +2,24 @@
 //!
 //! Every change has two steps, so that a shard never has fewer serving replicas than before. A *move* adds a
 //! replica that does not serve, and later swaps it for its copy's old one. A *split* has every replica build
-//! both halves, and later swaps them for the whole. Nothing is remembered between reviews: a new leader picks
-//! up whatever the placement says is under way.
+//! both halves, and later swaps them for the whole. A new leader picks up whatever the placement says is
+//! under way. Only the age of [needs](needs) is remembered between reviews, and a new leader counts that afresh.
 
 mod copies;
 mod crowding;
 mod extras;
+mod needs;
 mod parts;
 mod stalls;
 mod votes;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use hexad_model::{Commit, CopyCount, NodeId, Placement, Replica, ShardId};
 
+pub use self::extras::ExtraRules;
+pub use self::needs::Needs;
 pub use self::stalls::StalledRepair;
 use super::draft::{Draft, ZONES_WANTED};
 use crate::replicas::room::{bytes_to_copy, bytes_to_rewrite};
@@ -59,8 +63,12 @@ pub struct Review<'a> {
     pub has_bands: bool,
     /// The commit that halves must have applied to take over. `None` while a hub spreads or a load is open.
     pub splits_from: Option<Commit>,
-    /// The least demand on a node for which its shards get extra replicas. `None` if there are to be none.
-    pub busy_from: Option<f64>,
+    /// `None` if there are to be no extra replicas.
+    pub extra_rules: Option<ExtraRules>,
+    /// As of the last review.
+    pub needs: &'a Needs,
+    /// For how long room must have been short before a shard is split or moved for it.
+    pub shortage_time: Duration,
 }
 
 impl Review<'_> {
@@ -133,11 +141,8 @@ impl Review<'_> {
 
     /// The node's replica of `shard`, if it is up to date and in good order, and the log knows that.
     fn sound_replica(&self, node: NodeId, shard: ShardId) -> Option<&ReplicaStatus> {
-        self.status(node)?.replicas.iter().find(|replica| {
-            replica.shard == shard
-                && replica.state == ReplicaState::Current
-                && !replica.is_marked
-                && replica.problem.is_none()
+        self.replica(node, shard).filter(|replica| {
+            replica.state == ReplicaState::Current && !replica.is_marked && replica.problem.is_none()
         })
     }
 
@@ -192,8 +197,18 @@ impl Review<'_> {
         self.status(node).map_or(0, |status| status.cpu_percent / CPU_PERCENT_STEP)
     }
 
+    /// What `node` can give to a lasting replica now. It may hold a change back, but only [`Review::room_at_rest`] may call for one.
     fn room(&self, node: NodeId) -> u64 {
-        self.status(node).map_or(0, NodeStatus::usable_bytes)
+        self.status(node).map_or(0, NodeStatus::usable_bytes_without_extras)
+    }
+
+    /// What `node` will have free once its copies, merges and deletions have ended.
+    fn room_at_rest(&self, node: NodeId) -> u64 {
+        self.status(node).map_or(0, NodeStatus::usable_bytes_at_rest)
+    }
+
+    fn replica(&self, node: NodeId, shard: ShardId) -> Option<&ReplicaStatus> {
+        self.status(node)?.replicas.iter().find(|replica| replica.shard == shard)
     }
 
     /// Whether `node` has failed to build `shard` or a half of it, and has too little room to try again, or has tried
@@ -345,7 +360,12 @@ impl Review<'_> {
         // Fewer are all made in one round, once each zone has its first.
         let has_many_copies = draft.nodes_by_copy().len() > 2 * draft.zones().len();
 
-        for (shard, replicas) in draft.shards.clone() {
+        // Or an heir could be given another shard first.
+        let mut shards = Vec::from_iter(draft.shards.clone());
+        shards.sort_by_key(|&(shard, _)| {
+            !draft.extras.iter().any(|it| it.shard == shard && copy.contains(&it.node))
+        });
+        for (shard, replicas) in shards {
             let staying = || replicas.iter().filter(|replica| !self.is_leaving(draft, replica.node));
             if staying().any(|replica| copy.contains(&replica.node)) || draft.splitting.contains(&shard) {
                 continue;

@@ -123,7 +123,12 @@ impl Node {
     pub(crate) fn has_missed_purge(&self, purge: Purge) -> bool {
         purge.has_ended()
             && self.arrival.get().is_none_or(|arrival| arrival.newest >= purge.ended_at)
-            && self.purging.cleaned_for.load(Relaxed) < purge.ended_at
+            && self.may_have_remains(purge)
+    }
+
+    /// Whether it has yet to find that no file from before the last purge that has ended is left.
+    pub(crate) fn may_have_remains(&self, purge: Purge) -> bool {
+        self.purging.cleaned_for.load(Relaxed) < purge.ended_at
     }
 
     /// Holds a client's request back while this node [has missed a purge](Self::has_missed_purge).

@@ -6,6 +6,7 @@
 //! What a copy has fetched when it loses its lender is kept for the next try.
 
 use std::cmp::Reverse;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use hexad_store::{Damage, MANIFEST_FILE, ShardStore, take_over_copied_files, ver
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::disk_use::folder_bytes;
 use super::folders::Folder;
 use super::lend::{Borrow, CHUNK_BYTES, GiveBack, LOAN_IDLE_MAX, Lent, ReadChunk};
 use super::room::bytes_to_copy;
@@ -32,7 +34,7 @@ const STREAMS_MEMORY_PARTS: usize = 8;
 /// A node is busy while its short queries wait for a core for longer than this.
 const BUSY_QUERY_DELAY: Duration = Duration::from_millis(5);
 /// Its copies still go at this pace, since a shard is short of a replica until they end.
-pub(super) const BUSY_BYTES_PER_SECOND: u64 = 48 << 20;
+pub(crate) const BUSY_BYTES_PER_SECOND: u64 = 48 << 20;
 
 /// The files of a copy that has been cut short are removed after this long, since nobody may ever lend the rest.
 const CUT_SHORT_KEPT: Duration = Duration::from_secs(600);
@@ -111,11 +113,11 @@ pub(super) fn lenders(shared: &Shared, shard: ShardId) -> Vec<NodeId> {
             Some(*node) != allotted,
         )
     });
-    // The shard's own replicas are the busiest of all.
-    if placement.is_extra(shard, shared.env.node) {
-        let ready = placement.extras_of(shard).filter(|it| it.is_ready && !shared.peers.is_down(it.node));
-        lenders.splice(..0, ready.map(|it| it.node));
-    }
+    // A shard that has extras is busy, and its own replicas are the busiest of all.
+    let ready = placement.extras_of(shard).filter(|it| it.is_ready && !shared.peers.is_down(it.node));
+    let mut ready = Vec::from_iter(ready.map(|it| it.node));
+    ready.sort_by_key(|&node| placement.zone_of(node) != Some(&shared.zone));
+    lenders.splice(..0, ready);
     let other = shared.env.random.choose(placement.members()).map(|member| member.id);
     lenders.extend(other.filter(|other| !lenders.contains(other)));
     lenders.retain(|&node| node != shared.env.node);
@@ -240,7 +242,9 @@ impl Transfer<'_> {
         }
         let fetched = self.fetch(files).await;
         // After a fault of this disk or a damaged file, the folder cannot be trusted.
-        if let Err(Error::Unreachable { .. } | Error::Unavailable(_)) = fetched {
+        if let Err(Error::Unreachable { .. } | Error::Unavailable(_)) = fetched
+            && replica.role().is_wanted()
+        {
             let (kept, disk) = (shared.new_folder(folder.shard), shared.env.disk.clone());
             shared
                 .env
@@ -256,15 +260,19 @@ impl Transfer<'_> {
     async fn fetch(&self, mut files: Vec<(String, u64)>) -> Result<()> {
         let (env, disk, path) =
             (&self.shared.env, self.shared.env.disk.clone(), self.folder.unfinished_path());
-        let measure = move || {
-            let lengths =
-                disk.list(&path)?.into_iter().map(|name| disk.open(format!("{path}/{name}"))?.len());
-            Ok::<_, Error>(disk.free_bytes()? + lengths.sum::<Result<u64>>()?)
-        };
-        let free_bytes = env.tasks.blocking(measure).await?;
+        let fetched_bytes = env.tasks.blocking(move || folder_bytes(&disk, Path::new(&path))).await?;
         let bytes: u64 = files.iter().map(|(_, len)| len).sum();
+        let is_extra = self.replica.role().is_extra();
+        if !is_extra {
+            self.shared.make_room(bytes_to_copy(bytes).saturating_sub(fetched_bytes)).await;
+        }
+        let disk = env.disk.clone();
+        let free_bytes = env.tasks.blocking(move || disk.free_bytes()).await? + fetched_bytes;
         if bytes_to_copy(bytes) > free_bytes {
-            *self.shared.found_no_room_at.lock() = Some(Instant::now());
+            // The zone gives up no history for an extra.
+            if !is_extra {
+                *self.shared.found_no_room_at.lock() = Some(Instant::now());
+            }
             return Err(Error::Disk(format!("no room for {bytes} bytes: {free_bytes} are free")));
         }
         let streams =

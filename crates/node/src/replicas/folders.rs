@@ -51,7 +51,7 @@ impl Folder {
     }
 
     /// Takes the unfinished name too.
-    fn parse_either(name: &str) -> Option<Self> {
+    pub(super) fn parse_either(name: &str) -> Option<Self> {
         Self::parse(name.trim_end_matches(".part"))
     }
 

@@ -10,6 +10,7 @@ use hexad_store::ShardStore;
 use tokio::time::sleep;
 
 use super::missed_load::Adoption;
+use super::replica::Contents;
 use super::upkeep::DISK_RETRY_GAP;
 use super::{Replica, Role, Shared, clear_room, purging};
 
@@ -88,7 +89,15 @@ pub(super) async fn follow(shared: &Shared, replica: &Replica, store: &Arc<Shard
                     sleep(DISK_RETRY_GAP).await;
                 }
                 Err((commit, error)) => {
-                    tracing::warn!(%shard, commit, %error, "cannot apply a commit");
+                    match replica.contents() {
+                        // The files of the first load are long gone.
+                        Contents::Unbuilt(_) => {
+                            tracing::info!(%shard, commit, %error, "a new replica must be copied")
+                        }
+                        Contents::Lost | Contents::Built(_) => {
+                            tracing::warn!(%shard, commit, %error, "cannot apply a commit");
+                        }
+                    }
                     if let Error::UnknownFormat(_) = error {
                         shared.env.halt(error);
                     }
@@ -126,7 +135,7 @@ async fn must_merge_before_loads(
 ) -> bool {
     tick.events.iter().any(|(_, event)| matches!(event, ShardEvent::Adopt { .. }))
         && store.has_too_many_runs(shared.runs_max().max(LOADED_RUNS_SLOW_MAX))
-        && replica.role() == Role::Assigned
+        && replica.role().is_assigned()
         && replica.problem().is_none()
         && crate::load::do_peers_keep_up(&shared.env, &shared.log.layout().placement, replica.shard).await
 }
@@ -212,7 +221,7 @@ fn last_commit_with_room_for_files(
     };
     let loads = Vec::from_iter(tick.events.iter().filter(is_new_load).map(|(commit, _)| *commit));
     // Only a replica that can merge has anything to wait for.
-    if loads.is_empty() || replica.role() != Role::Assigned || replica.problem().is_some() {
+    if loads.is_empty() || !replica.role().is_assigned() || replica.problem().is_some() {
         return Some(tick.through);
     }
     let stores = Vec::from_iter(shared.held.read().values().filter_map(|held| held.replica.store()));

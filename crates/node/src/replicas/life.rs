@@ -25,7 +25,7 @@ pub(super) async fn live(shared: Arc<Shared>, replica: Arc<Replica>, mut next: O
     let _ = replica.role.subscribe().wait_for(|&role| role != Role::Unconfirmed).await.map(drop);
     // An empty store is right as of commit 0. The feed either goes on from there, or says that it cannot. This is
     // tried until it works, because in a new cluster there may be no other replica to copy instead.
-    while next.is_none() && replica.role() == Role::Assigned {
+    while next.is_none() && replica.role().is_assigned() {
         let fresh = shared.new_folder(shard);
         match shared.finish(fresh, shared.create(fresh).await).await {
             Ok(()) => next = Some(fresh),
@@ -101,7 +101,7 @@ async fn follow_until_stranded(shared: &Shared, replica: &Replica, store: &Arc<S
         // One that will not be replaced is scrubbed until it is deleted.
         let role = replica.rest_until(Role::is_wanted).await;
         // Files cannot be cut, so they are of no use to a half.
-        let Some(adoption) = adoption.filter(|_| role == Role::Assigned) else { return commit };
+        let Some(adoption) = adoption.filter(|_| role.is_assigned()) else { return commit };
         let pin = shared.log.pin(replica.shard, store.applied());
         if !missed_load::fetch(shared, replica, adoption).await {
             return commit;

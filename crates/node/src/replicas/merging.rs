@@ -84,7 +84,10 @@ pub(super) async fn keep_merging(shared: &Shared, replica: &Replica, store: &Arc
         match outcome {
             Ok(()) => {}
             Err(error @ Error::Corrupt(_)) => replica.quarantine(&error),
-            Err(error) => tracing::warn!(shard = %replica.shard, %error, "a compaction must wait"),
+            Err(error) => {
+                shared.want_room();
+                tracing::warn!(shard = %replica.shard, %error, "a compaction must wait");
+            }
         }
     }
 }

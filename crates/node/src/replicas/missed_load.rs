@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use super::copy::{UNSYNCED_BYTES_MAX, call, check_wanted, lenders};
 use super::lend::{ReadStaged, StagedChunk};
 use super::{Replica, Shared};
-use crate::load::{Partial, list_staged};
+use crate::load::{Partial, bytes_to_stage, list_staged};
 
 /// The files that a commit adds to the replica's shard.
 pub(super) struct Adoption {
@@ -99,6 +99,7 @@ async fn fetch_file(
         call(shared, lender, ReadStaged { load, shard, name: name.into(), offset }).await
     };
     let StagedChunk { file_bytes, mut chunk } = read(0).await?;
+    shared.make_room(bytes_to_stage(file_bytes)).await;
     let (env, log, own_name) = (shared.env.clone(), shared.log.clone(), name.to_owned());
     let create = move || Partial::create(&env, &log, (load, shard), &own_name, file_bytes);
     let partial = Arc::new(tasks.blocking(create).await?);

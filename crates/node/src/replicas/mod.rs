@@ -18,6 +18,7 @@ mod assignment;
 mod behind;
 pub(crate) mod clear_room;
 mod copy;
+mod disk_use;
 pub(crate) mod folders;
 mod follow;
 mod indexing;
@@ -55,10 +56,13 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, timeout};
 
+pub(crate) use self::copy::BUSY_BYTES_PER_SECOND;
+pub use self::disk_use::DiskUse;
 pub(crate) use self::follow::apply_tick;
 pub(crate) use self::missed_load::FetchStaged;
 pub(crate) use self::recheck::are_unchanged;
 use self::replica::{Replica, Role};
+use crate::demand::DemandMeter;
 use crate::{ReplicaState, ReplicaStatus, Settings};
 
 /// How long a read waits for its commit on a replica that is current, and on one that is catching up.
@@ -103,6 +107,8 @@ struct Shared {
     report_wanted: Notify,
     /// When a copy last found the disk too full.
     found_no_room_at: Mutex<Option<Instant>>,
+    room: Mutex<disk_use::Room>,
+    core_waits: DemandMeter,
     ticks: behind::Ticks,
     /// When a replica last failed to write, having done so for [`FAILED_WRITES_TOLERATED`].
     kept_failing_at: Mutex<Option<Instant>>,
@@ -160,6 +166,8 @@ impl Replicas {
             next_generation: AtomicU64::new(generation),
             report_wanted: Notify::new(),
             found_no_room_at: Mutex::default(),
+            room: Mutex::default(),
+            core_waits: DemandMeter::new(),
             ticks: behind::Ticks::default(),
             kept_failing_at: Mutex::default(),
             compactions: Semaphore::new(COMPACTIONS_MAX),
@@ -185,6 +193,7 @@ impl Replicas {
         star_text::serve(&shared);
         env.tasks.spawn_essential(assignment::follow_placement(shared.clone())).detach();
         env.tasks.spawn_essential(standing::keep_reporting(shared.clone())).detach();
+        env.tasks.spawn_essential(disk_use::keep_measuring(shared.clone())).detach();
         Ok(Self(shared))
     }
 
@@ -222,6 +231,12 @@ impl Replicas {
         self.0.held.read().get(&shard).inspect(|held| held.replica.demand.add(work));
     }
 
+    /// See [`NodeStatus::core_waits_ms`](crate::NodeStatus::core_waits_ms).
+    pub(crate) fn core_waits_ms(&self) -> u32 {
+        let waited = self.0.scheduler.time_waited() / self.0.env.cpu.cores() as u32;
+        self.0.core_waits.read_total(waited, self.0.settings.demand_window).recent / 1000
+    }
+
     /// How many runs loads may now leave in a list, if that is more than usual.
     pub(crate) fn allowed_runs(&self) -> usize {
         if self.0.is_unread() { self.0.runs_max() } else { 0 }
@@ -236,7 +251,7 @@ impl Replicas {
     /// The longest that one of this node's assigned replicas has been keeping readers waiting.
     pub(crate) fn lag(&self) -> Duration {
         let held = self.0.held.read();
-        let assigned = held.values().filter(|held| held.replica.role() == Role::Assigned);
+        let assigned = held.values().filter(|held| held.replica.role().is_assigned());
         assigned.filter_map(|held| held.replica.keeps_readers_waiting()).max().unwrap_or_default()
     }
 
@@ -432,6 +447,7 @@ impl Shared {
     /// Notes that `replica` could not be built, opened or flushed, if this node's disk is to blame.
     fn note_failed_write(&self, replica: &Replica, error: &Error) {
         let Error::Disk(_) = error else { return };
+        self.want_room();
         if replica.failing_since.lock().get_or_insert_with(Instant::now).elapsed() >= FAILED_WRITES_TOLERATED
         {
             *self.kept_failing_at.lock() = Some(Instant::now());

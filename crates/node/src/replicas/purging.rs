@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::folders::{self, FOLDER, Folder};
+use super::replica::Contents;
 use super::{Replica, Replicas, Role, Shared};
 use crate::purge::Remains;
 
@@ -30,7 +31,10 @@ pub(super) async fn keep_sweeping(shared: &Shared, replica: &Replica, store: &Ar
             Err(error) => {
                 match error {
                     Error::Corrupt(_) => replica.quarantine(&error),
-                    _ => tracing::warn!(shard = %replica.shard, %error, "a purge must wait"),
+                    _ => {
+                        shared.want_room();
+                        tracing::warn!(shard = %replica.shard, %error, "a purge must wait");
+                    }
                 }
                 sleep(GAP_AFTER_ERROR).await;
             }
@@ -45,7 +49,7 @@ async fn sweep_step(shared: &Shared, replica: &Replica, store: &Arc<ShardStore>)
     let Purge { through, began_at, .. } = layout.purge;
     // As for any move of the horizon, except that it does not wait for queries.
     let may_forget = shared.log.has_base(began_at) && layout.loads.iter().all(|&load| load >= through);
-    if !may_forget || replica.role() != Role::Assigned || shared.shares_files(replica.shard) {
+    if !may_forget || !replica.role().is_assigned() || shared.shares_files(replica.shard) {
         return Ok(false);
     }
     if store.durable() < through && store.applied() >= through {
@@ -73,7 +77,7 @@ pub(super) fn may_erase(
         {
             // A node that has just started does not know its base yet.
             let is_known = shared.log.standing().is_recorded;
-            return if is_known && replica.role() == Role::Assigned {
+            return if is_known && replica.role().is_assigned() {
                 replica.refused_erasure.store(*commit, Relaxed);
                 Err((*commit, Error::Unavailable("its zone has missed a purge".into())))
             } else {
@@ -142,10 +146,18 @@ impl Replicas {
     /// Adds what the folders of replicas still hold, going by what is on the disk. This blocks.
     pub(crate) fn find_remains(&self, purge: Purge, remains: &mut Remains) -> Result<()> {
         let disk = &self.0.env.disk;
-        let stores = Vec::from_iter(self.0.held.read().values().filter_map(|held| held.replica.store()));
+        let (mut stores, mut unbuilt) = (Vec::new(), Vec::new());
+        for held in self.0.held.read().values() {
+            match held.replica.contents() {
+                Contents::Lost => {}
+                Contents::Unbuilt(store) => unbuilt.push(store.manifest_path()),
+                Contents::Built(store) => stores.push(store),
+            }
+        }
         // All of a node's replicas apply an erasure at once.
         let needed_bytes: u64 = stores.iter().map(|store| store.bytes_to_erase()).sum();
         if purge.is_erasing() && disk.free_bytes()? < needed_bytes {
+            self.0.want_room();
             remains.has_unswept_store = true;
             remains
                 .old
@@ -167,6 +179,10 @@ impl Replicas {
                 }
                 // Or a power cut could bring back what was removed.
                 disk.sync_dir(&path)?;
+            } else if unbuilt.contains(&manifest_path) {
+                // It has nothing from before the purge. What it is being given may have, so no term is erased meanwhile.
+                remains.has_unswept_store = true;
+                remains.unfinished.push(format!("{path} is being built"));
             } else if path.ends_with(".part") {
                 remains.unfinished.push(format!("{path} is being written; restart the node if that lasts"));
             } else {

@@ -12,14 +12,14 @@ use tokio::time::timeout;
 
 use super::folders::Folder;
 use super::stores::Stores;
-use super::{Replica, Role, Shared};
+use super::{Replica, Shared};
 
 /// While the feed is silent, a peer that has come back is the better hope.
 const TICK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// An empty folder, if the replica's own are beyond repair and the log holds all of the shard.
 pub(super) async fn begin_again(shared: &Shared, replica: &Replica, stores: &mut Stores) -> Option<Folder> {
-    if replica.role() != Role::Assigned || replica.store().is_some() || !stores.is_replay_due() {
+    if !replica.role().is_assigned() || replica.store().is_some() || !stores.is_replay_due() {
         return None;
     }
     let shard = replica.shard;

@@ -26,18 +26,44 @@ const LAG_MAX: Duration = Duration::from_secs(1);
 pub(super) enum Role {
     /// It was on disk, and the log has not yet said whether it should be.
     Unconfirmed,
-    /// The placement names this node for it, to serve it or to build it.
-    Assigned,
+    /// The placement names this node for it.
+    Assigned(Kind),
     /// It is one half of this splitting shard.
     HalfOf(ShardId),
     /// The placement at this commit no longer does. It is kept for the queries that began before.
-    Retired { at: Commit, read_until: Instant },
+    Retired { at: Commit, read_until: Instant, was: Kind },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Kind {
+    /// It serves, or will once it is built. Writes and its zone's recovery count on it.
+    Lasting,
+    /// It only takes queries off a busy shard, and gives way to whatever needs its room.
+    Extra,
+}
+
+/// What a replica has to show.
+pub(super) enum Contents {
+    /// It has no store that is fit to read.
+    Lost,
+    /// It is being built. The store that it began with is empty, and only stands by in case the log can fill it.
+    Unbuilt(Arc<ShardStore>),
+    Built(Arc<ShardStore>),
 }
 
 impl Role {
+    pub fn is_assigned(self) -> bool {
+        matches!(self, Self::Assigned(_))
+    }
+
+    /// Whether it is an extra, or was one when it was given up.
+    pub fn is_extra(self) -> bool {
+        matches!(self, Self::Assigned(Kind::Extra) | Self::Retired { was: Kind::Extra, .. })
+    }
+
     /// Whether the placement has this node hold the replica, and so rebuild it if need be.
     pub fn is_wanted(self) -> bool {
-        matches!(self, Self::Assigned | Self::HalfOf(_))
+        matches!(self, Self::Assigned(_) | Self::HalfOf(_))
     }
 }
 
@@ -48,6 +74,8 @@ struct View {
     /// Names `store` to the log, for as long as that follows its feed.
     store_id: Option<StoreId>,
     progress: Progress,
+    /// Whether `store` has ever been current, and so may have been read.
+    has_caught_up: bool,
     problem: Option<String>,
     /// A commit that the store cannot get from the log, if no peer has lent a store that holds it either.
     missing: Option<Commit>,
@@ -76,6 +104,8 @@ pub(super) struct Replica {
     pub check_changed: Notify,
     /// No commit after this one has changed the store.
     pub changed_at: AtomicU64,
+    /// If it is not a lasting replica, the commit up to which its folders may have been one. Zero if they never were.
+    pub lasted_until: AtomicU64,
     /// The last erasure that it has [refused](super::purging::may_erase).
     pub refused_erasure: AtomicU64,
     /// The store in service refuses none up to this commit, since its folder is copied for its zone first. The next store
@@ -125,6 +155,7 @@ impl Replica {
             is_check_due: AtomicBool::new(false),
             check_changed: Notify::new(),
             changed_at: AtomicU64::new(0),
+            lasted_until: AtomicU64::new(0),
             refused_erasure: AtomicU64::new(0),
             erases_through: AtomicU64::new(0),
             owed_copies: OwedCopies::default(),
@@ -200,6 +231,16 @@ impl Replica {
         self.view.borrow().store.clone()
     }
 
+    pub fn contents(&self) -> Contents {
+        let view = self.view.borrow();
+        let is_empty = |store: &ShardStore| store.applied() == store.durable() && store.disk_bytes() == 0;
+        match view.store.clone() {
+            None => Contents::Lost,
+            Some(store) if !view.has_caught_up && is_empty(&store) => Contents::Unbuilt(store),
+            Some(store) => Contents::Built(store),
+        }
+    }
+
     /// Notes that a reader has to wait for `commit`.
     pub fn note_awaited(&self, commit: Commit) {
         if self.keeps_readers_waiting().is_none() {
@@ -267,7 +308,7 @@ impl Replica {
             self.pin.lock().take();
         }
         self.view.send_modify(|view| match (is_current, view.progress) {
-            (true, _) => view.progress = Progress::Current,
+            (true, _) => (view.progress, view.has_caught_up) = (Progress::Current, true),
             (false, Progress::Current) => view.progress = Progress::BehindSince(Instant::now()),
             (false, _) => {}
         });
@@ -342,9 +383,10 @@ impl Replica {
     }
 
     pub fn state(&self) -> ReplicaState {
-        let view = self.view.borrow();
+        let (Contents::Built(_), view) = (self.contents(), self.view.borrow()) else {
+            return ReplicaState::Copying;
+        };
         match view.progress {
-            _ if view.store.is_none() => ReplicaState::Copying,
             Progress::Current => ReplicaState::Current,
             Progress::BehindSince(since) if since.elapsed() < LAG_MAX => ReplicaState::Current,
             _ => ReplicaState::CatchingUp,

@@ -53,6 +53,7 @@ async fn separate(
     let whole = store.shard();
     let [_, upper] = whole.halves().expect("only a shard with halves is marked as splitting");
     let is_upper: IsUpper = Arc::new(test_for(upper, whole, at, layout)?);
+    shared.make_room(shared.bytes_to_rewrite(&store)).await;
     check_room(shared, &store)?;
     store.set_shares_files(true);
     while half.role() == Role::HalfOf(whole) {

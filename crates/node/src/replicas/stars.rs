@@ -10,8 +10,9 @@ use hexad_runtime::{Message, Pool};
 use hexad_store::{ShardStore, StarRules, StarStats, StarUpkeep, Stars};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::replica::Contents;
 use super::star_text::{self, FetchStarText};
-use super::{Replica, Replicas, Role, Shared};
+use super::{Replica, Replicas, Shared};
 use crate::ReplicaState;
 
 const REVIEW_GAP: Duration = Duration::from_secs(5);
@@ -38,8 +39,6 @@ const TEXT_BYTES_USUAL: usize = 160;
 const COVERED_PER_WAITING_MIN: u64 = 3;
 /// Spools and the log need room too, however small the stores are.
 const DISK_BYTES_LEFT_MIN: u64 = 512 << 20;
-/// For so long after a copy has found the disk too full, star files leave room for one.
-const COPY_ROOM_TIME: Duration = Duration::from_secs(600);
 
 impl Replicas {
     /// All replicas write theirs at about the same time, so it judges by its own, if it has any.
@@ -155,10 +154,16 @@ impl Keeper<'_> {
 
     /// What merges and splits may need, and a further replica if one is on its way.
     fn spare_bytes(&self) -> u64 {
-        let stores = Vec::from_iter(self.shared.held.read().values().map(|held| held.replica.store()));
-        let awaits_copy = stores.iter().any(Option::is_none)
-            || self.shared.found_no_room_at.lock().is_some_and(|at| at.elapsed() < COPY_ROOM_TIME);
-        let bytes: u64 = stores.iter().flatten().map(|store| store.disk_bytes()).sum();
+        if self.shared.is_room_wanted() {
+            return u64::MAX;
+        }
+        let (mut bytes, mut awaits_copy) = (0, false);
+        for held in self.shared.held.read().values().filter(|held| !held.replica.role().is_extra()) {
+            match held.replica.contents() {
+                Contents::Built(store) => bytes += store.disk_bytes(),
+                Contents::Lost | Contents::Unbuilt(_) => awaits_copy = true,
+            }
+        }
         let floor = DISK_BYTES_LEFT_MIN.max(bytes / 2);
         if awaits_copy { floor + bytes + bytes / 2 } else { floor }
     }
@@ -171,7 +176,7 @@ impl Keeper<'_> {
             || (!self.shared.is_unread()
                 && self.stepped_at.elapsed() < self.worked * REST_PER_WORK + for_calls)
             || (waited < EXTRA_WAIT && layout.placement.is_extra(self.replica.shard, self.shared.env.node))
-            || self.replica.role() != Role::Assigned
+            || !self.replica.role().is_assigned()
             || self.replica.state() != ReplicaState::Current
             || layout.purge.is_erasing()
             || layout.purge != rules.purge

@@ -62,7 +62,7 @@ pub(super) async fn flush(shared: &Shared, replica: &Replica, store: &Arc<ShardS
 fn report_durable(shared: &Shared, shard: ShardId) {
     let held = shared.held.read();
     let whole = match held.get(&shard).map(|held| held.replica.role()) {
-        Some(Role::Assigned) => shard,
+        Some(Role::Assigned(_)) => shard,
         Some(Role::HalfOf(whole)) => whole,
         _ => return,
     };

@@ -17,6 +17,7 @@ const NODES: u32 = 15;
 async fn start(world: &World) -> TestCluster {
     let mut config = TestConfig::with_three_voters(NODES);
     config.settings.extra_replicas_from_ms = 1;
+    config.settings.extra_replicas_from_waits_ms = 0;
     config.settings.demand_window = Duration::from_secs(1);
     config.settings.dead_after = Duration::from_secs(10);
     config.settings.query_time_max = Duration::from_secs(30);

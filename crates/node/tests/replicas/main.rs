@@ -7,6 +7,7 @@
 //! `HEXAD_SEEDS=0..100` runs each test with those seeds, and `HEXAD_SEEDS=7` replays one.
 
 mod absent;
+mod at_rest;
 mod audit;
 mod behind;
 mod clears;

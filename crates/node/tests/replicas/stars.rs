@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use hexad_log::{LoadOutcome, LoadRecord};
 use hexad_model::{AnswerRows, NodeId, Result};
+use hexad_node::load::{Call, Upload};
 use hexad_node::testing::{TestCluster, TestConfig, query_request};
 use hexad_node::{AnswerSink, Node, PlacementOrder, QueryRequest, ReadScope, SnapshotChoice};
 use hexad_runtime::sim::{self, World};
@@ -237,6 +239,22 @@ fn they_give_way_on_a_disk_that_fills() {
         world.disk(1).set_capacity(None);
         wait_for_stars(&cluster).await;
         assert!(!star_files(&world, 1).is_empty());
+    });
+}
+
+#[test]
+fn they_give_their_room_to_a_load() {
+    sim::run(1, async |world| {
+        let cluster = cluster(&world, 3, SHARDS).await;
+        let (node, disk, file_bytes) = (cluster.node(1), world.disk(1), 1 << 30);
+        let opened = LoadRecord::Open { token: 1 }.answer(&node).await;
+        let Ok(LoadOutcome::Done(load)) = opened else { panic!("{opened:?}") };
+        // A load leaves 64 MiB free.
+        disk.set_capacity(Some(
+            disk.used_bytes() + (64 << 20) + file_bytes - node.replicas().star_stats().bytes / 4,
+        ));
+        let shard = cluster.layout().placement.shards()[0].id;
+        Upload::begin(&node, load, shard, "run", file_bytes).await.unwrap();
     });
 }
 

@@ -1,15 +1,16 @@
 //! Relieving the nodes of a band that has outgrown its sample.
 //!
 //! With hashing, equal numbers of buckets take equal room. With bands they need not, and for a while they do not whenever
-//! sources are loaded one after another. Shards are never joined again, so nothing is done until a disk is crowded.
+//! sources are loaded one after another. Shards are never joined again, so nothing is done until a disk has been crowded
+//! for minutes, by what it will keep.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use hexad_model::{NodeId, ShardId};
 
+use super::needs::Need;
 use super::{Draft, Review};
-use crate::ReplicaStatus;
 
 /// A node is crowded if its replicas take more than this share of the room that it has for them. A split still fits then.
 const CROWDED_SHARE: f64 = 0.65;
@@ -21,26 +22,41 @@ const REPAIRED_SHARE_MAX: f64 = 0.6;
 type Holdings = BTreeMap<NodeId, Vec<ShardId>>;
 
 impl Review<'_> {
+    pub(super) fn crowded_nodes(&self, draft: &Draft) -> Vec<NodeId> {
+        let holdings = draft.holdings();
+        let is_crowded = |&node: &NodeId| self.fill_at_rest(draft, &holdings, node, 0) > CROWDED_SHARE;
+        let answering =
+            holdings.keys().copied().filter(|&node| self.has_bands && self.status(node).is_some());
+        answering.filter(is_crowded).collect()
+    }
+
     /// Moves a shard off each crowded one of a copy's `nodes`, or splits one whose quarters could move. False if it did neither.
     pub(super) fn relieve_crowded(&self, draft: &mut Draft, nodes: &[NodeId], holdings: &Holdings) -> bool {
         let mut by_fill =
-            Vec::from_iter(nodes.iter().map(|&node| (self.fill(draft, holdings, node, 0), node)));
+            Vec::from_iter(nodes.iter().map(|&node| (self.fill_at_rest(draft, holdings, node, 0), node)));
         by_fill.sort_by(|a, b| b.0.total_cmp(&a.0));
         let mut has_acted = false;
         for (&(fill, full), &(_, roomy)) in by_fill.iter().zip(by_fill.iter().rev()).take(nodes.len() / 2) {
             if fill <= CROWDED_SHARE {
                 break;
             }
+            if !self.needs.has_lasted(Need::Room(full), self.shortage_time) {
+                continue;
+            }
             let settled =
                 holdings[&full].iter().filter(|&&it| draft.is_settled(it) && !holdings[&roomy].contains(&it));
             let mut shards =
                 Vec::from_iter(settled.filter_map(|&it| Some((self.size_bytes(draft, it)?, it))));
             shards.sort_by_key(|&(bytes, _)| Reverse(bytes));
-            let fits = |bytes| self.fill(draft, holdings, roomy, bytes) <= FILLED_SHARE_MAX;
+            let fits = |bytes| self.fill_at_rest(draft, holdings, roomy, bytes) <= FILLED_SHARE_MAX;
             // A shard that is small beside the node's largest would relieve it of too little.
             let Some(&(largest_bytes, largest)) = shards.first() else { continue };
             match shards.iter().find(|&&(bytes, _)| 4 * bytes >= largest_bytes && fits(bytes)) {
-                Some(&(_, shard)) => draft.start_building(shard, roomy),
+                Some(&(_, shard)) if self.stays_roomy(draft, holdings, roomy, shard) => {
+                    draft.start_building(shard, roomy);
+                }
+                // What is in the way will go.
+                Some(_) => {}
                 None if fits(largest_bytes / 4) => self.start_split(draft, largest),
                 None => continue,
             }
@@ -72,11 +88,26 @@ impl Review<'_> {
 
     /// The share of its room that the replicas of `node` would take, with `added_bytes`.
     fn fill(&self, draft: &Draft, holdings: &Holdings, node: NodeId, added_bytes: u64) -> f64 {
-        let held_bytes: u64 = holdings[&node].iter().filter_map(|&shard| self.size_bytes(draft, shard)).sum();
-        // An extra gives its room back, and nothing is split or moved for its sake.
-        let is_passing = |it: &&ReplicaStatus| !holdings[&node].iter().any(|held| held.overlaps(it.shard));
-        let passing = self.status(node).into_iter().flat_map(|status| &status.replicas).filter(is_passing);
-        let room = self.room(node).saturating_add(passing.map(|it| it.disk_bytes).sum());
-        (held_bytes + added_bytes) as f64 / held_bytes.saturating_add(room).max(1) as f64
+        self.fill_beside(self.room(node), draft, holdings, node, added_bytes)
+    }
+
+    /// As [`Review::fill`], once all has gone that will.
+    fn fill_at_rest(&self, draft: &Draft, holdings: &Holdings, node: NodeId, added_bytes: u64) -> f64 {
+        self.fill_beside(self.room_at_rest(node), draft, holdings, node, added_bytes)
+    }
+
+    fn fill_beside(
+        &self,
+        free_bytes: u64,
+        draft: &Draft,
+        holdings: &Holdings,
+        node: NodeId,
+        added_bytes: u64,
+    ) -> f64 {
+        let shards = || holdings[&node].iter().copied();
+        // Its own replicas will shrink to the size of the best merged.
+        let kept_bytes: u64 = shards().filter_map(|shard| self.size_bytes(draft, shard)).sum();
+        let held_bytes: u64 = shards().filter_map(|shard| Some(self.replica(node, shard)?.disk_bytes)).sum();
+        (kept_bytes + added_bytes) as f64 / held_bytes.saturating_add(free_bytes).max(1) as f64
     }
 }

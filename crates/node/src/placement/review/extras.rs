@@ -5,15 +5,19 @@
 //! for an equal part of it. By its own, the copy that takes the others' overflow would get their extras too, and losing
 //! its zone would leave the busiest shard with none.
 //!
-//! A node holds one extra at most, and extras always leave room for repairs.
+//! A copy takes minutes, and loads the very node that is busy. So one is begun only where queries have waited for cores for that
+//! long, and is then finished. A node holds one extra at most, which gives way to a write, a load, a repair or a purge, unless its
+//! copy has no other replica of the shard.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use hexad_model::{Extra, NodeId, Replica, ShardId};
 
+use super::needs::Need;
 use super::{Draft, Observation, Review};
-use crate::Demand;
 use crate::replicas::room::bytes_to_copy;
+use crate::{Demand, NodeStatus, ReplicaState};
 
 /// A smaller copy has nobody idle, and is better doubled.
 const NODES_MIN: usize = 4;
@@ -31,9 +35,26 @@ const USEFUL_SHARE_MIN: f64 = 0.01;
 const FREE_SHARE_MIN: f64 = 0.25;
 /// One in so many of a copy's nodes, and at least two, keep room for its largest shard.
 const RESERVE_PARTS: usize = 10;
+/// A node whose queries wait for longer has no core to spare, however little it uses: its host may be starving it.
+const HOST_WAITS_MS_MAX: u32 = 250;
+
+#[derive(Clone, Copy)]
+pub struct ExtraRules {
+    /// The least demand on a node for which its shards get extra replicas.
+    pub busy_from: f64,
+    /// And the least [waits](NodeStatus::core_waits_ms).
+    pub waits_from_ms: u32,
+    /// The pace of a copy from a busy node.
+    pub copy_bytes_per_second: u64,
+    /// Whether a purge is erasing terms, or has done so since the last review. It would wait for every copy.
+    pub is_erasing: bool,
+}
 
 /// For each shard whose nodes in one copy have all answered, the one that serves it, and that copy's part of its demand.
 type Demands = BTreeMap<ShardId, (NodeId, f64)>;
+
+/// The bytes that a copy of each shard would take.
+type Sizes = BTreeMap<ShardId, u64>;
 
 /// What each node of one copy has to do, by one measure of the demand.
 struct Work {
@@ -88,8 +109,37 @@ impl Work {
         }
     }
 
-    fn is_even(&self, floor: f64) -> bool {
-        self.nodes.values().all(|&work| work <= floor.max(BUSY_TIMES * self.mean))
+    fn has_busy_node_with(&self, shards: &Sizes, extras: &[Extra], floor: f64) -> bool {
+        let known = shards.keys().filter(|shard| self.shards.contains_key(shard));
+        let mut holders = known.flat_map(|&shard| self.parts(shard, extras));
+        holders.any(|(node, _)| self.nodes[&node] > floor.max(BUSY_TIMES * self.mean))
+    }
+
+    /// The extra whose host would do most for the busiest node, if that leaves the nodes of both shards clearly less to do than
+    /// it has now. `can_host` says whether a node could take a shard.
+    fn misplaced(&self, extras: &[Extra], can_host: impl Fn(NodeId, ShardId) -> bool) -> Option<Extra> {
+        let (&busiest, &most) = self.nodes.iter().max_by(|a, b| a.1.total_cmp(b.1))?;
+        let (part, needy) = *self.held_by(busiest, extras).first()?;
+        let most_after = |extra: Extra| {
+            let mut left = self.other_work(extra.shard, extras);
+            let host = left.remove(left.iter().position(|&(node, _)| node == extra.node)?);
+            let helped = [self.other_work(needy, extras), vec![host]].concat();
+            Some((self.level(extra.shard, &left).max(self.level(needy, &helped)).max(most - part), extra))
+        };
+        let others = extras.iter().filter(|it| it.shard != needy && self.shards.contains_key(&it.shard));
+        let best = (others.filter(|it| can_host(it.node, needy)).filter_map(|&it| most_after(it)))
+            .min_by(|a, b| a.0.total_cmp(&b.0));
+        best.filter(|&(after, _)| after <= LEFT_SHARE_MAX * most).map(|(_, extra)| extra)
+    }
+
+    /// The shards of `node`, each after its part of the demand. The largest part is first.
+    fn held_by(&self, node: NodeId, extras: &[Extra]) -> Vec<(f64, ShardId)> {
+        let part_of = |&shard: &ShardId| {
+            Some((self.parts(shard, extras).into_iter().find(|&(it, _)| it == node)?.1, shard))
+        };
+        let mut held = Vec::from_iter(self.shards.keys().filter_map(part_of));
+        held.sort_by(|a, b| b.0.total_cmp(&a.0));
+        held
     }
 
     /// Drops the extras that `may_go`, one for each shard at most.
@@ -121,69 +171,157 @@ impl Work {
 }
 
 impl Review<'_> {
+    /// The shards that have a good part of the work of a node which has more than its share, and whose queries wait for cores.
+    pub(super) fn overloaded_shards(&self, draft: &Draft) -> Vec<ShardId> {
+        let statuses = Vec::from_iter(draft.members.keys().filter_map(|&node| self.status(node)));
+        // A purge is done only when it finds no copy under way, so an overload counts from its end.
+        let is_purging = statuses.iter().any(|it| it.is_purging);
+        let Some(rules) = self.extra_rules.filter(|rules| !rules.is_erasing && !is_purging) else {
+            return Vec::new();
+        };
+        let work =
+            |it: &NodeStatus| it.replicas.iter().map(|held| f64::from(held.demand.recent)).sum::<f64>();
+        let mean = statuses.iter().map(|it| work(it)).sum::<f64>() / statuses.len() as f64;
+        let is_overloaded = |it: &&NodeStatus| {
+            it.core_waits_ms >= rules.waits_from_ms && work(it) > rules.busy_from.max(CALM_TIMES * mean)
+        };
+        let busiest = statuses.into_iter().filter(is_overloaded).flat_map(|status| {
+            let least = work(status) / status.replicas.len() as f64 / 2.0;
+            status.replicas.iter().filter(move |it| f64::from(it.demand.recent) >= least).map(|it| it.shard)
+        });
+        busiest.collect()
+    }
+
     /// It comes after all else, which knows nothing of extras.
     pub(super) fn spread_work(&self, draft: &mut Draft, copies: &[BTreeSet<NodeId>]) {
-        if self.busy_from.is_none() {
-            return draft.extras.clear();
-        }
         let recent = self.demands(draft, copies, |it| Some(it.recent));
         let lasting = self.demands(draft, copies, |it| it.lasting);
+        let copyable = self.copyable(draft);
+        let due = self.due_for_extras(draft, &copyable);
         for (copy, demands) in copies.iter().zip(recent.iter().zip(&lasting)) {
-            self.spread_work_in(draft, copy, demands);
+            let mut extras = Vec::from_iter(draft.extras.extract_if(.., |it| copy.contains(&it.node)));
+            extras.retain(|extra| draft.can_have(extra) && !self.is_leaving(draft, extra.node));
+            for extra in extras.iter_mut().filter(|extra| self.status(extra.node).is_some()) {
+                extra.is_ready = self.sound_replica(extra.node, extra.shard).is_some();
+            }
+            match self.extra_rules.filter(|_| copy.len() >= NODES_MIN) {
+                Some(rules) => {
+                    let shards = (&copyable, &due);
+                    self.spread_work_in(draft, copy, &mut extras, demands, shards, rules.busy_from);
+                }
+                None => extras.retain(|&extra| self.may_be_last(draft, extra)),
+            }
+            draft.extras.extend(extras);
         }
     }
 
     fn spread_work_in(
         &self,
-        draft: &mut Draft,
+        draft: &Draft,
         copy: &BTreeSet<NodeId>,
+        extras: &mut Vec<Extra>,
         (recent, lasting): (&Demands, &Demands),
+        (copyable, due): (&BTreeSet<ShardId>, &Sizes),
+        floor: f64,
     ) {
-        let mut extras = Vec::from_iter(draft.extras.extract_if(.., |it| copy.contains(&it.node)));
-        let Some(floor) = self.busy_from.filter(|_| copy.len() >= NODES_MIN) else { return };
-        let is_even = |work: Work| work.is_even(floor);
-        if extras.is_empty() && self.work(draft, copy, &[], recent).is_none_or(is_even) {
+        if extras.is_empty() && due.is_empty() {
             return;
         }
-        let mut room = Room::of(self, draft, copy, &extras);
-        extras.retain_mut(|extra| self.keeps(draft, extra) && room.keeps(self, extra.node));
-        if let Some(mut recent) = self.work(draft, copy, &extras, recent) {
-            self.relieve_busy(draft, copy, &mut recent, &mut extras, &mut room, floor);
-            // What past traffic needed gives way to a node that is still busy. Its hosts are free at the next review.
-            if !recent.is_even(floor) {
-                let is_free = |&host: &NodeId| {
-                    recent.nodes[&host] < recent.mean && extras.iter().all(|it| it.node != host)
+        let mut room = Room::of(self, draft, copy, extras);
+        extras.retain(|&extra| {
+            self.may_be_last(draft, extra)
+                || self.keeps(draft, extra, copyable) && room.keeps(self, extra.node)
+        });
+        let Some(mut recent) = self.work(draft, copy, extras, recent) else { return };
+        self.relieve_busy(draft, (copy, due), &mut recent, extras, &mut room, floor);
+        // A copy that has been begun is finished, unless it fails.
+        let may_go = |extra: Extra| {
+            let has_failed = self.replica(extra.node, extra.shard).is_some_and(|it| it.problem.is_some());
+            (extra.is_ready || has_failed) && !self.may_be_last(draft, extra)
+        };
+        // What past traffic needed gives way to a node that is still overloaded. Its hosts are free at the next review.
+        if recent.has_busy_node_with(due, extras, floor) {
+            let is_free =
+                |&host: &NodeId| recent.nodes[&host] < recent.mean && extras.iter().all(|it| it.node != host);
+            let hosts = self.hosts(draft, copy);
+            let (lacks_hosts, count) = (!hosts.iter().any(is_free), extras.len());
+            recent
+                .take_back(extras, |work, it, all| may_go(it) && work.can_spare(it, all, floor, lacks_hosts));
+            // The shard that came first may have taken more than its share of the hosts.
+            if lacks_hosts && extras.len() == count && extras.iter().all(|it| it.is_ready) {
+                let can_host = |node, shard| {
+                    hosts.contains(&node)
+                        && draft.members[&node].host() != draft.members[&recent.shards[&shard].0].host()
+                        && due.get(&shard).is_some_and(|&bytes| room.clone().take(self, node, bytes))
                 };
-                let lacks_hosts = !self.hosts(draft, copy).iter().any(is_free);
-                recent.take_back(&mut extras, |work, it, all| work.can_spare(it, all, floor, lacks_hosts));
-            } else if let Some(lasting) = self.work(draft, copy, &extras, lasting) {
-                let before = extras.clone();
-                recent.take_back(&mut extras, |work, it, all| {
-                    lasting.can_spare(it, &before, floor, false) && work.can_spare(it, all, floor, false)
-                });
+                let misplaced = recent.misplaced(extras, can_host);
+                recent.take_back(extras, |_, it, _| Some(it) == misplaced && may_go(it));
             }
+        } else if let Some(lasting) = self.work(draft, copy, extras, lasting) {
+            let before = extras.clone();
+            recent.take_back(extras, |work, it, all| {
+                may_go(it)
+                    && lasting.can_spare(it, &before, floor, false)
+                    && work.can_spare(it, all, floor, false)
+            });
         }
-        draft.extras.extend(extras);
     }
 
-    /// Notes whether `extra` is ready. It goes if its node does, or if its copy would hold up a repair.
-    fn keeps(&self, draft: &Draft, extra: &mut Extra) -> bool {
-        let Extra { shard, node, .. } = *extra;
-        if !draft.can_have(extra) {
-            return false;
-        }
-        if let Some(status) = self.status(node) {
-            extra.is_ready = self.sound_replica(node, shard).is_some();
-            if status.replicas.iter().any(|it| it.shard == shard && it.problem.is_some())
-                && !self.can_build(draft, node, shard)
-            {
-                return false;
-            }
-        }
+    /// Whether `extra` has data, and its copy may have no other replica that stays. It is then the heir, and may be the last of all.
+    fn may_be_last(&self, draft: &Draft, Extra { shard, node, is_ready, .. }: Extra) -> bool {
+        let has_data = |node| self.replica(node, shard).filter(|it| it.state != ReplicaState::Copying);
+        let is_at_home = |home: &Replica| {
+            home.serving
+                && draft.are_in_one_copy(home.node, node)
+                && !self.is_leaving(draft, home.node)
+                && has_data(home.node).is_some_and(|it| !it.is_marked)
+        };
+        (is_ready || has_data(node).is_some()) && !draft.shards[&shard].iter().any(is_at_home)
+    }
+
+    /// False if `extra` must give way to the work of its node, or its copy to a repair or a purge.
+    fn keeps(
+        &self,
+        draft: &Draft,
+        Extra { shard, node, is_ready, .. }: Extra,
+        copyable: &BTreeSet<ShardId>,
+    ) -> bool {
+        let has_failed = self.replica(node, shard).is_some_and(|it| it.problem.is_some());
         let is_building = |replicas: &Vec<Replica>| replicas.iter().any(|it| it.node == node && !it.serving);
-        !self.is_leaving(draft, node)
-            && !matches!(self.observations.get(&node), Some(Observation::Sick))
-            && (extra.is_ready || draft.is_settled(shard) && !draft.shards.values().any(is_building))
+        !matches!(self.observations.get(&node), Some(Observation::Sick))
+            && (!has_failed || self.can_build(draft, node, shard))
+            && (is_ready || copyable.contains(&shard) && !draft.shards.values().any(is_building))
+    }
+
+    /// The shards that may be copied for extras. Purges, splits and repairs come first, and a repair has its lenders to itself.
+    fn copyable(&self, draft: &Draft) -> BTreeSet<ShardId> {
+        if self.extra_rules.is_none_or(|rules| rules.is_erasing) {
+            return BTreeSet::new();
+        }
+        let is_under_repair = |replicas: &&Vec<Replica>| {
+            replicas.iter().any(|it| self.is_leaving(draft, it.node)) && replicas.iter().any(|it| !it.serving)
+        };
+        let lenders =
+            BTreeSet::from_iter(draft.shards.values().filter(is_under_repair).flatten().map(|it| it.node));
+        let is_free = |shard: &ShardId| {
+            draft.is_settled(*shard) && draft.shards[shard].iter().all(|it| !lenders.contains(&it.node))
+        };
+        draft.shards.keys().copied().filter(is_free).collect()
+    }
+
+    /// Those of the `copyable` shards that have been overloaded for as long as their copy would take.
+    fn due_for_extras(&self, draft: &Draft, copyable: &BTreeSet<ShardId>) -> Sizes {
+        let Some(rules) = self.extra_rules else { return Sizes::new() };
+        let sized = copyable.iter().filter_map(|&shard| {
+            // Any of them may lend it, merged or not.
+            let lenders = draft.shards[&shard].iter().filter_map(|it| self.sound_replica(it.node, shard));
+            Some((shard, lenders.map(|it| it.disk_bytes).max()?))
+        });
+        let is_due = |&(shard, bytes): &(ShardId, u64)| {
+            let copy_time = Duration::from_secs(bytes / rules.copy_bytes_per_second.max(1));
+            self.needs.has_lasted(Need::Cores(shard), copy_time)
+        };
+        sized.filter(is_due).collect()
     }
 
     /// One for each of `copies`.
@@ -194,8 +332,8 @@ impl Review<'_> {
         measure: impl Fn(Demand) -> Option<u32>,
     ) -> Vec<Demands> {
         let demand = |node, shard| {
-            let held = self.status(node)?.replicas.iter().find(|it| it.shard == shard);
-            held.map_or(Some(0), |it| measure(it.demand)).map(f64::from)
+            self.status(node)?;
+            self.replica(node, shard).map_or(Some(0), |it| measure(it.demand)).map(f64::from)
         };
         let mut all = vec![Demands::new(); copies.len()];
         for (&shard, replicas) in &draft.shards {
@@ -237,7 +375,7 @@ impl Review<'_> {
     fn relieve_busy(
         &self,
         draft: &Draft,
-        copy: &BTreeSet<NodeId>,
+        (copy, due): (&BTreeSet<NodeId>, &Sizes),
         work: &mut Work,
         extras: &mut Vec<Extra>,
         room: &mut Room,
@@ -249,12 +387,7 @@ impl Review<'_> {
         busy.sort_by(|a, b| work.nodes[b].total_cmp(&work.nodes[a]));
         let hosts = self.hosts(draft, copy);
         for node in busy {
-            let part_of = |&shard: &ShardId| {
-                Some((work.parts(shard, extras).into_iter().find(|&(it, _)| it == node)?.1, shard))
-            };
-            let mut held = Vec::from_iter(work.shards.keys().filter_map(part_of));
-            held.sort_by(|a, b| b.0.total_cmp(&a.0));
-            for (part, shard) in held {
+            for (part, shard) in work.held_by(node, extras) {
                 let (before, mut holders) = (work.nodes[&node], work.other_work(shard, extras));
                 if before <= BUSY_TIMES * mean {
                     break;
@@ -271,7 +404,7 @@ impl Review<'_> {
                 let mut free =
                     Vec::from_iter(hosts.iter().copied().filter(is_free).map(|it| (it, work.nodes[&it])));
                 free.sort_by(|a, b| a.1.total_cmp(&b.1));
-                let (bytes, mut room_after) = (self.bytes_to_spread(draft, shard), room.clone());
+                let (bytes, mut room_after) = (due.get(&shard).copied(), room.clone());
                 for host in free {
                     let level = work.level(shard, &holders);
                     if level <= AIM_TIMES * mean || host.1 > LEFT_SHARE_MAX * level {
@@ -303,17 +436,12 @@ impl Review<'_> {
         let hosts = statuses.into_iter().filter(|status| {
             !status.voter
                 && !builders.contains(&status.id)
+                && !status.disk_use.is_room_wanted
+                && status.core_waits_ms <= HOST_WAITS_MS_MAX
                 && f64::from(status.cpu_percent) <= percent_max
                 && status.replicas.iter().filter(|it| !serves(status.id, it.shard)).count() <= 1
         });
         hosts.map(|status| status.id).collect()
-    }
-
-    /// The size of `shard`, if an extra may be copied now. Repairs and splits come first.
-    fn bytes_to_spread(&self, draft: &Draft, shard: ShardId) -> Option<u64> {
-        let is_free =
-            draft.is_settled(shard) && draft.shards[&shard].iter().all(|it| !self.is_leaving(draft, it.node));
-        self.size_bytes(draft, shard).filter(|_| is_free)
     }
 }
 
@@ -336,7 +464,11 @@ impl Room {
             let unbuilt = extras.iter().find(is_unbuilt);
             let owed = unbuilt.filter(|it| draft.shards.contains_key(&it.shard));
             let owed = owed.and_then(|it| review.size_bytes(draft, it.shard)).unwrap_or(0);
-            review.status(node).map(|status| status.usable_bytes().saturating_sub(owed))
+            let free = |it: &NodeStatus| match unbuilt {
+                Some(_) => it.usable_bytes_without_extras().saturating_sub(owed).min(it.usable_bytes()),
+                None => it.usable_bytes(),
+            };
+            review.status(node).map(free)
         };
         let staying = copy.iter().filter(|&&node| !review.is_leaving(draft, node));
         let roomy = staying.filter(|&&node| free_bytes(node).is_none_or(|free| free >= repair_bytes));
@@ -351,14 +483,15 @@ impl Room {
 
     /// Whether `node` may keep its extra.
     fn keeps(&self, review: &Review<'_>, node: NodeId) -> bool {
-        Self::free_share(review, node, 0).is_none_or(|share| {
-            share >= FREE_SHARE_MIN / 2.0 && (self.surplus >= 0 || review.room(node) >= self.repair_bytes)
-        })
+        let Some(status) = review.status(node) else { return true };
+        !status.disk_use.is_room_wanted
+            && Self::free_share(review, node, 0) >= Some(FREE_SHARE_MIN / 2.0)
+            && (self.surplus >= 0 || status.usable_bytes() >= self.repair_bytes)
     }
 
     /// Sets `bytes` aside on `node`, if it can spare them.
     fn take(&mut self, review: &Review<'_>, node: NodeId, bytes: u64) -> bool {
-        let free = review.room(node);
+        let free = review.status(node).map_or(0, NodeStatus::usable_bytes);
         let is_lost_to_repairs = free >= self.repair_bytes && free.saturating_sub(bytes) < self.repair_bytes;
         let surplus = self.surplus - isize::from(is_lost_to_repairs);
         let fits = surplus > 0

@@ -4,11 +4,14 @@
 
 use hexad_model::{NodeId, ShardId};
 
+use super::needs::Need;
 use super::{Draft, Review};
 use crate::replicas::room::bytes_to_copy;
 
 /// Shards are never joined again, and each costs every query, so none is cut into more parts than this at a time.
 const PARTS_MAX: u16 = 8;
+/// Nodes begin to measure their disks when a member is given up, and have done so within one part in this many of the shortage time.
+const MEASURING_PARTS: u32 = 30;
 
 impl Review<'_> {
     /// Begins to split the lost shards that fit into their zones only in parts.
@@ -23,11 +26,26 @@ impl Review<'_> {
                 continue;
             }
             for shard in Vec::from_iter(draft.shards.keys().copied()) {
-                if self.fits_only_in_parts(draft, shard, &zone) {
+                if self.fits_only_in_parts(draft, shard, &zone)
+                    && self.has_waited_for_room(draft, shard, &zone)
+                {
                     self.start_split(draft, shard);
                 }
             }
         }
+    }
+
+    /// What is in the way of `shard` may itself be waiting for `zone` to be whole, so it is not waited for for ever.
+    pub(super) fn has_waited_for_room(&self, draft: &Draft, shard: ShardId, zone: &str) -> bool {
+        let parts = if self.fits_at_rest(draft, shard, zone) { 1 } else { MEASURING_PARTS };
+        self.needs.has_lasted(Need::Parts(shard), self.shortage_time / parts)
+    }
+
+    /// Whether a node of `zone` will have room for `shard` once all has gone that will.
+    fn fits_at_rest(&self, draft: &Draft, shard: ShardId, zone: &str) -> bool {
+        let most_bytes =
+            self.takers(draft, &draft.nodes_of(zone)).into_iter().map(|it| self.room_at_rest(it)).max();
+        self.size_bytes(draft, shard).map(bytes_to_copy) <= most_bytes
     }
 
     /// Whether `zone` has no replica of `shard` that stays, not even one that is being built.

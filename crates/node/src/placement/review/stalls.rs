@@ -74,6 +74,7 @@ impl Review<'_> {
                     _ if takers.iter().any(|&node| self.can_copy(&draft, node, shard)) => Cause::Queued,
                     _ if !self.fits_only_in_parts(&draft, shard, &zone) => Cause::NoRoom,
                     _ if draft.splitting.contains(&shard) && self.splits_from.is_some() => Cause::Queued,
+                    _ if !self.has_waited_for_room(&draft, shard, &zone) => Cause::Queued,
                     _ => Cause::NeedsSplit,
                 };
                 by_cause.entry(cause).or_default().push((needed_bytes.unwrap_or(0), shard));

@@ -1,6 +1,7 @@
 mod copies;
 mod extras;
 mod orders;
+mod passing;
 mod room;
 
 use hexad_model::Member;
@@ -28,9 +29,13 @@ struct Model {
     /// A shard whose queries all end up in one of three zones.
     overflow: Option<(ShardId, &'static str)>,
     disk_bytes: u64,
+    no_needs: Needs,
 }
 
 const SHARD_BYTES_MAX: u64 = 1 << 20;
+const SHORTAGE_TIME: Duration = Duration::from_secs(180);
+const EXTRA_RULES: ExtraRules =
+    ExtraRules { busy_from: 100.0, waits_from_ms: 0, copy_bytes_per_second: 1, is_erasing: false };
 
 impl Model {
     fn new(zone_sizes: &[usize], shards: Option<usize>) -> Self {
@@ -56,6 +61,7 @@ impl Model {
             demands: Vec::new(),
             overflow: None,
             disk_bytes: u64::MAX,
+            no_needs: Needs::default(),
         }
     }
 
@@ -106,10 +112,36 @@ impl Model {
                 clear_room: hexad_log::ClearRoom::UNLIMITED,
                 replicas: replicas.collect(),
                 cpu_percent: 0,
+                core_waits_ms: 0,
+                disk_use: crate::DiskUse::default(),
+                is_purging: false,
             };
             (id, Observation::Answered(status))
         };
         holdings.into_iter().map(observe).collect()
+    }
+
+    /// That of a new leader, which knows of no need yet.
+    fn first_review<'a>(&'a self, observations: &'a BTreeMap<NodeId, Observation>) -> Review<'a> {
+        Review {
+            observations,
+            free_to_leave: &[],
+            founders: &self.founders,
+            voters_max: self.voters_max,
+            shard_bytes_max: self.shard_bytes_max,
+            has_bands: self.has_bands,
+            splits_from: Some(0),
+            extra_rules: Some(EXTRA_RULES),
+            needs: &self.no_needs,
+            shortage_time: SHORTAGE_TIME,
+        }
+    }
+
+    /// Those of a leader to whom the nodes have said the same for a day.
+    fn lasting_needs(&self, observations: &BTreeMap<NodeId, Observation>) -> Needs {
+        let first = self.first_review(observations);
+        let seen = first.needs_after(Duration::ZERO, &self.placement);
+        Review { needs: &seen, ..first }.needs_after(Duration::from_secs(86_400), &self.placement)
     }
 
     fn review(&self, observations: &BTreeMap<NodeId, Observation>) -> Option<Placement> {
@@ -119,16 +151,10 @@ impl Model {
         };
         let free_to_leave =
             placement.draining.iter().copied().filter(has_nothing).filter(|_| self.has_synced);
-        let review = Review {
-            observations,
-            free_to_leave: &Vec::from_iter(free_to_leave),
-            founders: &self.founders,
-            voters_max: self.voters_max,
-            shard_bytes_max: self.shard_bytes_max,
-            has_bands: self.has_bands,
-            splits_from: Some(0),
-            busy_from: Some(100.0),
-        };
+        let free_to_leave = Vec::from_iter(free_to_leave);
+        let first = Review { free_to_leave: &free_to_leave, ..self.first_review(observations) };
+        let needs = self.lasting_needs(observations);
+        let review = Review { needs: &needs, ..first };
         // As in the controller, both steps are taken on the same observations.
         let moved = review.next_replicas(&self.placement);
         review.next_voters(moved.as_ref().unwrap_or(&self.placement)).or(moved)

@@ -1,7 +1,6 @@
 //! Extra replicas for busy shards.
 
 use hexad_model::Extra;
-use proptest::test_runner::RngSeed;
 
 use super::*;
 use crate::Demand;
@@ -100,6 +99,17 @@ fn extras_of_idle_shards_give_their_hosts_up_although_those_shards_nodes_have_ot
 }
 
 #[test]
+fn a_shard_that_has_more_than_its_share_of_the_hosts_gives_one_up() {
+    let mut model = Model::new(&[16], None);
+    let phases = [
+        [0, 11, 0, 0, 0, 0, 4, 9, 11, 4, 6, 11, 8, 7, 3, 10],
+        [0, 2, 6, 0, 0, 0, 8, 2, 2, 0, 0, 3, 0, 0, 0, 7],
+    ];
+    phases.iter().for_each(|phase| model.ask(phase.map(|it: u32| 5 + it.pow(3))));
+    assert!(model.busiest_over_mean() < 1.7, "{}", model.busiest_over_mean());
+}
+
+#[test]
 fn one_popular_key_is_served_by_most_nodes() {
     let mut model = Model::new(&[12, 12, 12], None);
     model.ask([0, 0, 1200]);
@@ -153,8 +163,7 @@ fn a_shard_that_splits_loses_its_extras() {
 }
 
 proptest! {
-    // The planning is greedy, and a rare case rests just above the limit. So the cases are always the same.
-    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::with_cases(2_000) })]
+    #![proptest_config(ProptestConfig::with_cases(2_000))]
     #[test]
     fn any_skew_comes_to_rest_without_a_busy_node(
         phases in proptest::collection::vec(proptest::collection::vec(0..12u32, 16), 1..3),

@@ -24,16 +24,8 @@ fn repair_among_busy(
         status.cpu_percent = cpu_percent[status.id as usize % 3];
         status.replicas.iter_mut().for_each(|replica| replica.disk_bytes = 1000 * MIB);
     }
-    let review = Review {
-        observations: &observations,
-        founders: &model.founders,
-        free_to_leave: &[],
-        voters_max: model.voters_max,
-        shard_bytes_max: u64::MAX,
-        has_bands: false,
-        splits_from: Some(0),
-        busy_from: None,
-    };
+    let needs = model.lasting_needs(&observations);
+    let review = Review { shard_bytes_max: u64::MAX, needs: &needs, ..model.first_review(&observations) };
     let next = review.next_replicas(&model.placement).unwrap_or(model.placement.clone());
     let replicas = next.shards().iter().flat_map(|shard| &shard.replicas);
     let builders = replicas.filter(|replica| !replica.serving).map(|replica| replica.node).collect();

@@ -1,0 +1,14 @@
+# PL1, PL2, PL8, PL9: Copies and merges split and moved shards
+
+**Found by** the run with default settings on 99 machines, and reproduced by the independent test of placement.
+
+**How it showed.** With bands and disks that were 60% full, 40 queries a second turned five shards into seven, or moved three. A merge split one without any query. After two nodes died, a lost shard was split for good, although it fitted once the extras had gone.
+
+**Cause.** The leader took the free bytes of one review for the node's room. It added back only finished extras. A dropped extra also kept its files until its zone's base had passed, and the base stands still while the zone lacks a shard.
+
+**Fix.** A node reports what it will have free at rest, and crowding must have lasted for three minutes: see [the design](../placement-at-rest.md). A repair counts an extra's room as free, and an heir is placed before any other shard.
+A replica that was only ever an extra is deleted without the base, once its own zone and another have sound replicas. A cut copy is no longer kept for a replica that has been given up.
+
+**Cost.** A node that really is crowded is relieved three minutes later. With bands, during a repair or beside an extra, a node lists its shards' folders every two seconds. Format 18 adds three fields to a node's status.
+
+**Tests.** `crates/node/tests/replicas/at_rest.rs` has copies of 90 s and more on disks that are 36 to 75% full. `crates/node/src/placement/review/tests/passing.rs` has the times.
