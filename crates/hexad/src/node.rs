@@ -206,6 +206,7 @@ struct Plan {
     key: Option<KeyInUse>,
     /// The launcher's permission to found a cluster, if it has given one.
     founding_permit: Option<PathBuf>,
+    machine_note: Option<hexad_node::MachineNote>,
 }
 
 impl Plan {
@@ -273,6 +274,12 @@ impl Plan {
             http_tls,
             threads: config.threads.unwrap_or(process::worker_threads(here.len(), memory_bytes)),
             founding_permit: args.found_if_exists.clone().filter(|path| path.exists()),
+            machine_note: args
+                .config
+                .as_deref()
+                .map(crate::recover::machine_note_beside)
+                .transpose()?
+                .flatten(),
             is_crowded: here.len() >= CROWDED_NODES && here.iter().any(|it| it.member.voter),
             is_voter: me.member.voter,
         })
@@ -294,6 +301,7 @@ impl Plan {
         }
         let is_first_founder = self.node.founders.first().is_some_and(|founder| founder.id == me.id);
         let bootstrap = Bootstrap::new(Env::start(self.env).await?, self.node);
+        self.machine_note.into_iter().for_each(|note| bootstrap.set_machine_note(note));
         guard.count_against(&bootstrap.env().memory);
         if self.founding_permit.is_some() && is_first_founder {
             let founder = bootstrap.clone();

@@ -12,6 +12,7 @@ use hexad_model::{Format, Member, NodeId};
 use hexad_node::recovery::{KeptHistory, Plan, Report, inspect_keeping};
 use hexad_runtime::{Disk, Env};
 
+pub use self::undo::machine_note_beside;
 use crate::cluster::{Folder, Prober};
 use crate::config::{Config, Entry};
 
@@ -262,13 +263,13 @@ fn is_folder(path: &Path) -> Result<bool> {
     }
 }
 
-/// Those of `members` that run in the plan's cluster, and those that do not answer.
+/// Those of `members` that run or wait to start in the plan's cluster, and those that do not answer.
 fn probe<'a>(config: &Config, members: Vec<&'a Member>, plan: &Plan) -> Result<[Vec<&'a Member>; 2]> {
     let answers =
         crate::block_on(async { anyhow::Ok(Prober::new(config)?.ask(members.iter().copied()).await) })?;
     let (mut running, mut silent) = (Vec::new(), Vec::new());
     for (member, answer) in members.into_iter().zip(answers) {
-        match answer.map(|answer| answer.epoch) {
+        match answer.map(|answer| answer.epoch.or(answer.waits_in)) {
             Some(Some(epoch)) if epoch.cluster_id == plan.epoch.cluster_id => running.push(member),
             Some(_) => {}
             None => silent.push(member),

@@ -52,7 +52,9 @@ pub use history::{Changes, ListedCommit, LogFilter, LogPage, RevertRequest, Writ
 pub use inference::{Chooser, Inference, Inferring, Remarks};
 pub use late_log::despite_overload;
 pub use lowering::Statement;
-pub use membership::{Bootstrap, Founding, Identity, Recovery, Upgrade, UpgradeConsent, Withdrawn};
+pub use membership::{
+    Bootstrap, Founding, Identity, MachineNote, Recovery, Upgrade, UpgradeConsent, Withdrawn,
+};
 pub use node::Node;
 pub use placement::{PlacementOrder, choose_voters, initial_placement, is_vote_stuck};
 pub use purge::{Requests, Surroundings};

@@ -22,6 +22,9 @@ pub struct Readiness {
     pub cluster: String,
     /// `None` while the node waits for a cluster to join.
     pub epoch: Option<Epoch>,
+    /// That of its folder, while the node waits for others before it starts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub waits_in: Option<Epoch>,
     pub id: NodeId,
     pub state: NodeState,
     pub voter: bool,
@@ -60,6 +63,7 @@ async fn ready(State(server): State<Arc<Server>>) -> Response {
     let readiness = Readiness {
         cluster: server.node.env().net.cluster().to_owned(),
         epoch: Some(server.node.identity().epoch),
+        waits_in: None,
         id: status.id,
         state: status.state,
         voter: status.voter,

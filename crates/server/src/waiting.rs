@@ -110,6 +110,7 @@ async fn ready(State(waiting): State<Arc<Waiting>>) -> Response {
     let readiness = Readiness {
         cluster: env.net.cluster().to_owned(),
         epoch: None,
+        waits_in: waiting.bootstrap.epoch(),
         id: env.node,
         state: NodeState::CatchingUp,
         voter: false,

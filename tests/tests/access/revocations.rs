@@ -119,3 +119,35 @@ fn undoing_a_recovery_keeps_revocations_and_a_new_first_token() {
     try_up(&cluster, &new_policy).unwrap();
     assert_eq!(statuses(&mut cluster, 1, &[leaver, stayer, old_admin]), [401, 200, 401]);
 }
+
+/// As on a machine whose own disk was away during the recovery. The survivor has missed the revocation.
+#[test]
+fn undoing_a_recovery_keeps_a_revocation_that_only_folders_which_joined_since_know() {
+    let mut cluster = start(3);
+    let tokens = leaver_and_stayer(&cluster);
+    cluster.update(3, INSERT).ok();
+    cluster.down();
+    let (dir, away) = (cluster.dir().to_owned(), tempfile::tempdir_in(cluster.dir()).unwrap());
+    let exchange = |node: u32, from: &std::path::Path, to: &std::path::Path| {
+        let name = format!("node-{node}");
+        std::fs::rename(from.join(&name), to.join(&name)).unwrap();
+    };
+    [1, 2].into_iter().for_each(|node| exchange(node, &dir, away.path()));
+    recover(&cluster, &["--give-up-absent"]);
+    cluster.up();
+    cluster.terminate(3);
+    wait_until("the others go on", || cluster.update(1, INSERT).is_ok());
+    run(&cluster, &["token", "revoke", "leaver"]);
+    cluster.down();
+
+    exchange(3, &dir, away.path());
+    recover(&cluster, &["--undo"]);
+    let (survivor, file) = (away.path().join("node-3"), dir.join("cluster.toml"));
+    let [survivor, file] = [&survivor, &file].map(|path| path.to_str().unwrap());
+    run(&cluster, &["recover", "--undo", "--roll-back", "--dir", survivor, "--config", file]);
+    (1..=3).for_each(|node| exchange(node, away.path(), &dir));
+    cluster.up();
+    for node in 1..=3 {
+        assert_eq!(statuses(&mut cluster, node, &tokens), [401, 200]);
+    }
+}

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use hexad_node::recovery::undo::{Undo, latest_epoch, may_hold_writes, orders_since, write_since};
-use hexad_node::{Identity, Withdrawn};
+use hexad_node::{Identity, MachineNote, Withdrawn};
 use hexad_runtime::Disk;
 
 use super::{Args, is_folder, set_aside};
@@ -34,6 +34,14 @@ pub fn run(args: &Args, folder: &Folder, mut config: Config, number: Option<u32>
         let step = check(args, disk, number);
         steps.push(step.with_context(|| format!("in {}; nothing was changed", path.display()))?);
     }
+    // Such a folder is often a mount point.
+    if args.config.is_some() && matches!(steps[..], [Undo::Discard]) {
+        note_on_machine(args, &disks[0].1)?;
+        bail!(
+            "the node in {} joined after the recovery. Move its folder aside, and put back the one from before if there is any",
+            args.dir.display()
+        );
+    }
     let orders = orders_since(disks.iter().map(|(_, disk)| disk).zip(&steps), number)?.join(", ");
     if !orders.is_empty() {
         let effect = format!("undoing takes back what was done since the recovery: {orders}");
@@ -56,6 +64,9 @@ pub fn run(args: &Args, folder: &Folder, mut config: Config, number: Option<u32>
     }
 
     note_withdrawn(&disks, &steps, &folders, number)?;
+    for ((_, disk), _) in disks.iter().zip(&steps).filter(|(_, step)| matches!(step, Undo::Discard)) {
+        note_on_machine(args, disk)?;
+    }
     // First, since the folders no longer show who comes back if this is cut short and repeated.
     if args.config.is_none() {
         for node in config.retired.clone() {
@@ -117,6 +128,29 @@ fn note_withdrawn(
     Ok(())
 }
 
+/// Keeps what a folder that is about to be `discarded` has seen revoked, for whichever takes its place.
+fn note_on_machine(args: &Args, discarded: &Disk) -> Result<()> {
+    let withdrawn = Undo::Discard.withdrawn_in(discarded)?;
+    let Some(identity) = Identity::read(discarded)?.filter(|_| withdrawn != Withdrawn::default()) else {
+        return Ok(());
+    };
+    let beside_file = args.config.as_ref().map(std::path::absolute).transpose()?;
+    let folder = beside_file.as_deref().and_then(Path::parent).unwrap_or(&args.dir);
+    MachineNote::add(&Disk::new(folder)?, identity.epoch.cluster_id, &withdrawn)
+        .with_context(|| format!("cannot keep the revoked tokens in {}", folder.display()))
+}
+
+/// The note that an undoing has left beside the cluster's `file`, if any.
+pub fn machine_note_beside(file: &Path) -> Result<Option<MachineNote>> {
+    let path = file.with_file_name(MachineNote::FILE);
+    match std::fs::read(&path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
+        read => {
+            Ok(Some(MachineNote::decode(&read.with_context(|| format!("cannot read {}", path.display()))?)?))
+        }
+    }
+}
+
 /// The recovery that is meant, if the folders know of only one. Otherwise a repeated command would undo the one before.
 fn only_recovery(disks: &[(&PathBuf, Disk)]) -> Result<u32> {
     let epoch = |(path, disk): &(&PathBuf, Disk)| {
@@ -135,11 +169,6 @@ fn check(args: &Args, disk: &Disk, number: u32) -> Result<Undo> {
             "the cluster has taken writes since the recovery, up to commit {commit}. Add --roll-back to drop them"
         );
     }
-    // Such a folder is often a mount point.
-    ensure!(
-        args.config.is_none() || !matches!(step, Undo::Discard),
-        "this node joined after the recovery. Move its folder aside, and put back the one from before if there is any"
-    );
     Ok(step)
 }
 

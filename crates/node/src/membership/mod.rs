@@ -53,7 +53,7 @@ use self::founding::{Announce, Found};
 pub(crate) use self::identity::{COPY_FILE as IDENTITY_COPY_FILE, FILE as IDENTITY_FILE, FOUNDING_VERSION};
 pub use self::identity::{Founding, Identity};
 pub use self::upgrade::{Upgrade, UpgradeConsent};
-pub use self::withdrawn::Withdrawn;
+pub use self::withdrawn::{MachineNote, Withdrawn};
 use self::witnesses::AskRoster;
 use crate::{Node, NodeConfig};
 
@@ -86,6 +86,7 @@ struct Shared {
     contest_noted: OnceCell<()>,
     /// Held while the reason to stop is written, which several callers may bring at once.
     noting: Arc<tokio::sync::Mutex<()>>,
+    machine_note: OnceLock<MachineNote>,
     /// Why the node cannot start yet.
     obstacle: watch::Sender<Option<String>>,
     /// Why the running node has been stopped.
@@ -117,6 +118,7 @@ impl Bootstrap {
             contest: SetOnce::new(),
             contest_noted: OnceCell::new(),
             noting: Arc::default(),
+            machine_note: OnceLock::new(),
             obstacle: watch::Sender::default(),
             expulsion: SetOnce::new(),
         }))
@@ -125,6 +127,11 @@ impl Bootstrap {
     /// The machine that it runs on.
     pub fn env(&self) -> &Env {
         &self.0.env
+    }
+
+    /// The epoch of its folder, once that has been read or has joined a cluster.
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.0.identity.get().map(|identity| identity.epoch)
     }
 
     /// Checks the folder, and starts the node. Call it once.
@@ -184,7 +191,7 @@ impl Bootstrap {
         if identity.epoch.is_recovered() && !identity.has_joined {
             identity.given_up = self.other_seeds();
         }
-        let withdrawn = env.retry_io(Withdrawn::read).await?;
+        let withdrawn = self.read_withdrawn(identity.epoch.cluster_id).await?;
         config
             .access
             .check_against(access::latest(identity.access_policy(saved.as_deref()), withdrawn.as_ref()))?;

@@ -3,13 +3,16 @@
 //! Each machine is recovered by itself and sees other folders, so what it finds cannot go into the layout, on which all
 //! must agree. It is noted in the folders instead. A node honours its note from its first request on, commits it as soon
 //! as the log runs, and then removes it.
+//!
+//! A folder that joined the recovered cluster goes when that is undone, and the one that takes its place may not be at hand.
+//! So the machine gets a [`MachineNote`] too, which stays.
 
 use std::sync::Arc;
 
 use hexad_log::{Outcome, Record};
-use hexad_model::{AccessPolicy, Layout, Result, Revoked, Token};
+use hexad_model::{AccessPolicy, Layout, RandomId, Result, Revoked, Token};
 use hexad_runtime::Disk;
-use hexad_stored::{Stored, Syntax};
+use hexad_stored::{Stored, Syntax, decode_record};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -32,6 +35,35 @@ impl Stored for Withdrawn {
     const VERSION: u32 = 1;
     const IS_DOUBLED: bool = true;
     const SYNTAX: Syntax = Syntax::Text;
+}
+
+/// What is withdrawn for any node that starts on a machine, whichever folder it has. It lies beside the cluster's file.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct MachineNote {
+    cluster_id: RandomId,
+    withdrawn: Withdrawn,
+}
+
+impl Stored for MachineNote {
+    const KIND: &'static str = "withdrawn-on-machine";
+    const VERSION: u32 = 1;
+    const IS_DOUBLED: bool = true;
+    const SYNTAX: Syntax = Syntax::Text;
+}
+
+impl MachineNote {
+    pub const FILE: &str = "undone-rights.json";
+
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        Ok(decode_record(bytes, Self::FILE)?.value)
+    }
+
+    /// Adds to the note in `folder`. This blocks.
+    pub fn add(folder: &Disk, cluster_id: RandomId, withdrawn: &Withdrawn) -> Result<()> {
+        let earlier = folder.read_record::<Self>(Self::FILE)?.filter(|it| it.cluster_id == cluster_id);
+        let withdrawn = earlier.map(|it| it.withdrawn).unwrap_or_default().and(withdrawn);
+        folder.write_record(Self::FILE, &Self { cluster_id, withdrawn })
+    }
 }
 
 impl Withdrawn {
@@ -67,7 +99,7 @@ impl Withdrawn {
         disk.write_record(FILE, &Self::read(disk)?.unwrap_or_default().and(self))
     }
 
-    pub(super) fn read(disk: &Disk) -> Result<Option<Self>> {
+    fn read(disk: &Disk) -> Result<Option<Self>> {
         disk.read_record(FILE)
     }
 
@@ -92,6 +124,20 @@ impl Node {
 }
 
 impl Bootstrap {
+    /// Has the node honour this note too. Call it before the start.
+    pub fn set_machine_note(&self, note: MachineNote) {
+        self.0.machine_note.get_or_init(|| note);
+    }
+
+    /// What the folder's note and the machine's say of the cluster with this id.
+    pub(super) async fn read_withdrawn(&self, cluster_id: RandomId) -> Result<Option<Withdrawn>> {
+        let of_folder = self.env().retry_io(Withdrawn::read).await?;
+        Ok(match self.0.machine_note.get().filter(|note| note.cluster_id == cluster_id) {
+            Some(note) => Some(of_folder.unwrap_or_default().and(&note.withdrawn)),
+            None => of_folder,
+        })
+    }
+
     /// Waits until the log has all that the folder's note says.
     pub(super) async fn commit_withdrawn(&self, node: &Node) {
         let Some(withdrawn) = node.withdrawn.get() else { return };
