@@ -54,8 +54,10 @@ pub fn check(args: &Args, folder: &Folder, listed: &[Member], plan: &Plan) -> Re
         // Without every voter's log, a folder of which nothing is known may be the only one that has a write.
         .chain(unexamined.into_iter().filter(|_| !absent.is_empty()))
         .map(|(node, reason)| format!("the folder of node {node}, which is set aside, {reason}"));
-    let later = (plan.newest_seen > plan.commit)
-        .then(|| format!("some know of commit {}", plan.number_of(plan.newest_seen)));
+    let later = (plan.newest_seen > plan.commit).then(|| match plan.newest_seen_number {
+        Some(number) => format!("some know of commit {number}"),
+        None => "some know of commits under a later leader, whose numbers none of them has".to_owned(),
+    });
     let history = (plan.shortens_history_to())
         .map(|first| format!("the snapshots before commit {first} that have no tag would be lost"));
     let of_survivors = later.into_iter().chain(plan.doubts.clone()).chain(history);

@@ -21,6 +21,7 @@ mod holders;
 mod last_recovery;
 mod mending;
 mod noted_commits;
+mod numbers;
 mod orders;
 mod plan;
 mod report;

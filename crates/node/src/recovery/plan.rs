@@ -23,6 +23,7 @@ use hexad_model::{
 use super::absence::has_sound_log;
 use super::history::{Usable, committed_histories, usable_part};
 use super::holders::{Holder, Shortfall, Target};
+use super::numbers::known_number;
 use super::report::{DamagedStoreReport, Report, StoreReport};
 use super::salvage::{self, KeySources};
 use crate::membership::FOUNDING_VERSION;
@@ -35,6 +36,8 @@ pub struct Plan {
     pub commit: Commit,
     /// The last commit that some survivor knows of. If it is later than `commit`, the commits between are lost.
     pub newest_seen: Commit,
+    /// What clients have called that one, if the survivors know.
+    pub newest_seen_number: Option<CommitNumber>,
     /// Other reasons why the survivors may hold writes that the plan drops, such as damaged files.
     pub doubts: Vec<String>,
     /// What is damaged in the stores that hold nothing beyond `commit`, and that the plan does without.
@@ -178,6 +181,8 @@ impl Plan {
         let last_layout = survivors.committed_layouts()[0].clone();
         let shown = reports.values().map(|it| it.noted.shown.commit);
         let newest_seen = committed.chain(shown).chain([last_layout.version]).fold(cut.commit, Commit::max);
+        let all_shown = Vec::from_iter(reports.values().map(|it| it.noted.shown));
+        let newest_seen_number = known_number(newest_seen, &last_layout, &histories, &all_shown);
         if layout.format >= Timeline::SINCE {
             let holds = |commit| holders.iter().all(|it| it.retained.contains(commit));
             let oldest = holders.iter().map(|it| it.retained.oldest).max();
@@ -231,6 +236,7 @@ impl Plan {
         Ok(Self {
             commit,
             newest_seen,
+            newest_seen_number,
             doubts,
             harmless_damage,
             epoch,

@@ -14,6 +14,7 @@ use super::Plan;
 use super::absence::has_sound_log;
 use super::history::{Committed, committed_histories};
 use super::noted_commits::NotedCommits;
+use super::numbers::known_number;
 use super::orders::dropped_orders;
 use super::report::{before_recovery, read_identity};
 use crate::Identity;
@@ -97,9 +98,10 @@ impl SetAside {
     }
 
     /// What clients have called one of its commits. Each leader draws its own numbers, which the survivors may not know.
-    fn number_of(&self, commit: Commit, plan: &Plan) -> CommitNumber {
+    fn number_of(&self, commit: Commit, plan: &Plan, kept: &[Committed<'_>]) -> Option<CommitNumber> {
         let later = self.newest_layout().filter(|layout| layout.version > plan.last_layout.version);
-        later.map_or_else(|| plan.number_of(commit), |layout| layout.timeline.number_of(commit))
+        let histories = Vec::from_iter(self.histories().chain(kept.iter().copied()));
+        known_number(commit, later.unwrap_or(&plan.last_layout), &histories, &[self.noted.shown])
     }
 
     fn histories(&self) -> impl Iterator<Item = Committed<'_>> {
@@ -153,7 +155,7 @@ impl Plan {
             (!orders.is_empty()).then(|| {
                 format!(
                     "has other tokens, tags or settings as of commit {}: {}",
-                    folder.number_of(later.version, self),
+                    later.timeline.number_of(later.version),
                     orders.join(", ")
                 )
             })
@@ -170,8 +172,10 @@ impl Plan {
             } else if folder.contradicts(&kept) {
                 Some("holds other commits than the survivors do, under the same numbers".to_owned())
             } else if newest > idle_through {
-                let [first, last] = [self.commit + 1, newest].map(|commit| folder.number_of(commit, self));
-                Some(format!("has the commits from {first} to {last}"))
+                Some(match [self.commit + 1, newest].map(|commit| folder.number_of(commit, self, &kept)) {
+                    [Some(first), Some(last)] => format!("has the commits from {first} to {last}"),
+                    _ => "has the commits of a later leader, whose numbers it does not know".to_owned(),
+                })
             } else if folder.last_in_doubt() > idle_through {
                 Some("has a damaged log, which may have acknowledged later writes".to_owned())
             } else {

@@ -201,3 +201,32 @@ fn an_old_voter_whose_later_write_cannot_be_read_still_stops_a_recovered_zone() 
         });
     }
 }
+
+/// Of the second write, node 2 has only its notes left. The layout of its leader is lost.
+#[test]
+fn a_commit_of_a_leader_whose_layout_is_lost_gets_no_number() {
+    sim::run(1, async |world| {
+        let cluster = TestCluster::start(&world, 3).await;
+        write(&cluster, 1, "early").await.unwrap();
+        sleep(LONG).await;
+        let old_layout = world.disk(2).contents()["log/layout"].clone();
+        let old_survivor = world.disk(1).image();
+        cluster.restart(cluster.leader().unwrap()).await.unwrap();
+        cluster.wait_ready().await;
+        write(&cluster, 2, "late").await.unwrap();
+        sleep(LONG).await;
+        (1..=3).for_each(|node| world.crash(node));
+        world.disk(1).restore(&old_survivor);
+        world.disk(2).edit("log/layout", |bytes| *bytes = old_layout);
+        let env = world.start(2);
+        ["log/voter", "shards"].into_iter().for_each(|folder| env.disk.remove_dir(folder).unwrap());
+
+        let reports = [&world.start(1), &env].map(|env| inspect(env).unwrap().unwrap());
+        let plan = Plan::new(&reports).unwrap();
+        assert!(plan.newest_seen > plan.commit);
+        assert_eq!(plan.newest_seen_number, None);
+        let set_aside = SetAside::read(&env.disk).unwrap().unwrap();
+        let losses = Plan::new(&reports[..1]).unwrap().losses_in(&[set_aside]).unwrap();
+        assert!(losses[0].contains("a later leader"), "{losses:?}");
+    });
+}
