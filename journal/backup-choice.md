@@ -31,8 +31,7 @@ In the usual case that reads one manifest, however many there are.
 
 ## Idempotency keys
 
-A restore carries none, and a write that is sent again to the restored cluster applies twice (`idempotency_keys_stay_with_the_cluster_that_was_backed_up`). That needs a write whose answer was lost, a backup, the loss of the cluster and a restore, all within ten minutes.
-The promise is that a repeat gets the first commit's number from any node of the cluster, and a restored cluster has neither that commit nor its number. Refusing unknown keys for eleven minutes, as after a recovery, would stop every keyed client after every restore. The manual now says that keys stay with their cluster.
+At first a restore carried none, and the manual said so. [Both kinds of backup now have them](bugs/KN25-keys-in-backups.md).
 
 ## Tests
 

@@ -293,6 +293,30 @@ fn a_recovery_is_refused_while_the_other_machines_run_and_names_them_when_they_a
 }
 
 #[test]
+fn a_recovery_is_refused_beside_nodes_that_wait_to_start() {
+    let cluster = Cluster::start(3);
+    write(&cluster, 1, 0);
+    cluster.down();
+    // They wait for a machine that their folders know nothing of.
+    let (file, report) = (cluster.dir().join("cluster.toml"), cluster.dir().join("report.json"));
+    let port = cluster.url(1).rsplit_once(':').unwrap().1;
+    let added = format!("\n[[machines]]\nzone = 'a'\nhost = '127.0.9.4'\nport = {port}\njoins = true\n");
+    fs::write(&file, fs::read_to_string(&file).unwrap() + &added).unwrap();
+    cluster.restart(2);
+    wait_until("it says why it waits", || {
+        cluster.request(2, "GET", "/ready").send().text().contains("knows nothing of")
+    });
+
+    let on_machine_1 = |last: &Path| {
+        let [dir, file, last] = [cluster.data_dir(1), &file, last].map(|path| path.to_str().unwrap());
+        cluster.hexad(&["recover", "--dir", dir, "--config", file, "--give-up-absent", last])
+    };
+    fs::write(&report, on_machine_1(Path::new("--report")).stdout).unwrap();
+    let refusal = String::from_utf8(on_machine_1(&report).stderr).unwrap();
+    assert!(refusal.contains("these still run") && refusal.contains("node 2"), "{refusal}");
+}
+
+#[test]
 fn undoing_a_recovery_brings_back_every_folder_and_drops_later_writes_only_when_told_to() {
     let cluster = Cluster::builder().nodes(3).set("review_interval", "200ms").start();
     write(&cluster, 1, 0);

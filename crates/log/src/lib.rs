@@ -39,6 +39,7 @@ mod voter;
 mod warrant;
 
 pub use client::standing::{Standing, StoreProgress};
+pub use client::used_keys::{UsedKey, UsedKeys};
 pub use client::{CallName, Guess, KeyHold, Log, LogStatus, learn_from_entries, saved_history, saved_layout};
 pub use config::{LogConfig, VOTER_FREE_BYTES_MIN};
 pub use feed::Feed;

@@ -114,6 +114,8 @@ pub enum Record {
     InTurn(LoadId, Box<Record>),
     /// Commits nothing. It says that such a write is still to come.
     KeepTurn(LoadId),
+    /// Commits nothing, and is answered with [`Outcome::KeysAfter`]. See [`Log::used_keys`](crate::Log::used_keys).
+    ReadKeysAfter(Commit),
 }
 
 /// What the wrappers of a write tell the sequencer.
@@ -270,6 +272,7 @@ impl Record {
             // It has the format of the record within.
             Self::Warranted(..) => Format::FIRST,
             Self::WithIdle(..) | Self::InTurn(..) | Self::KeepTurn(_) => Format::V17,
+            Self::ReadKeysAfter(_) => Format::V18,
             Self::Write(_)
             | Self::BoundedWrite(..)
             | Self::WriteBeside(..)
@@ -374,6 +377,7 @@ impl Record {
             self.without_warrant(),
             Self::LookUpKey { .. }
                 | Self::ReadNotes
+                | Self::ReadKeysAfter(_)
                 | Self::KeepTurn(_)
                 | Self::Load(LoadRecord::Describe(..))
         )
@@ -455,7 +459,7 @@ impl Record {
                 | Self::Warranted(_, record) => record.size_bytes() - FIXED_BYTES,
                 Self::Purge(PurgeStep::Erase { ids, .. }) => size_of_val(&**ids),
                 Self::ListGraphs { graphs, .. } => size_of_val(&**graphs),
-                Self::Purge(_) | Self::WithdrawReuses(_) | Self::KeepTurn(_) => 0,
+                Self::Purge(_) | Self::WithdrawReuses(_) | Self::KeepTurn(_) | Self::ReadKeysAfter(_) => 0,
                 Self::Timeline(_) | Self::ReadNotes | Self::Withdraw | Self::WithdrawSendings(_) => 0,
                 Self::SetAccess(_) | Self::LookUpKey { .. } | Self::Upgrade { .. } => 0,
                 // It grows only with the cluster, and to refuse it would be to refuse a repair.
@@ -752,6 +756,7 @@ pub enum Outcome {
         graphs: Vec<Id>,
         through: Commit,
     },
+    KeysAfter(crate::client::used_keys::NextKeys),
 }
 
 impl Outcome {}

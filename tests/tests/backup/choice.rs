@@ -230,17 +230,3 @@ fn a_drill_that_finishes_its_backup_after_the_originals_does_not_hide_that() {
         assert_eq!(values(&drill), [1, 2]);
     }
 }
-
-#[test]
-fn idempotency_keys_stay_with_the_cluster_that_was_backed_up() {
-    let [source, target] = [(); 2].map(|()| Cluster::start(1));
-    let place = &place_beside(&source);
-    let send = |cluster: &Cluster| {
-        cluster.update_request(1, "INSERT DATA { [] <urn:p> 1 }").header("Idempotency-Key", "k").send().ok();
-        cluster.select(1, "SELECT ?s { ?s ?p ?o }").len()
-    };
-    assert_eq!([send(&source), send(&source)], [1, 1]);
-    back_up(&source, place);
-    run(&target, &["restore", place], 0);
-    assert_eq!([send(&target), send(&target)], [2, 2]);
-}

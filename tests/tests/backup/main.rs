@@ -4,6 +4,7 @@ mod choice;
 mod dumps;
 mod files;
 mod hung_share;
+mod keys;
 mod s3_faults;
 
 use std::collections::{BTreeMap, BTreeSet};

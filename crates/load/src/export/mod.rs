@@ -70,6 +70,7 @@ pub(crate) struct ExportOptions {
 }
 
 pub(crate) struct Exported {
+    pub at: Commit,
     pub commit: CommitNumber,
     pub quads: u64,
     pub has_named_graphs: bool,
@@ -137,6 +138,7 @@ fn export_at(
     });
     cluster.stop.check()?;
     Ok(Exported {
+        at,
         commit: cluster.layout().timeline.number_of(at),
         quads: counts?.into_iter().sum(),
         has_named_graphs: has_named_graphs.load(Relaxed),

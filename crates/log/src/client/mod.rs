@@ -11,6 +11,7 @@ pub(crate) mod outage;
 mod read;
 mod sharing;
 pub(crate) mod standing;
+pub(crate) mod used_keys;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;

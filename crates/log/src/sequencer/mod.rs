@@ -36,6 +36,7 @@ use self::terms::RecentTerms;
 pub use self::window::PatternIndex;
 use self::window::Window;
 pub use self::write::unstored;
+use crate::client::used_keys::NextKeys;
 use crate::config::Limits;
 use crate::entry::{Effect, encode_payload};
 use crate::loads::{LoadOutcome, LoadRecord};
@@ -152,6 +153,11 @@ impl Sequencer {
                 Outcome::Notes { through: self.last, notes: self.state.notes.clone().into() },
             ));
         }
+        if let &Record::ReadKeysAfter(commit) = record {
+            let refusal = record.refusal_in(self.state.layout.format);
+            let keys = || Outcome::KeysAfter(NextKeys::after(commit, &self.state.keys));
+            return Some((self.last, refusal.unwrap_or_else(keys)));
+        }
         let key = record.key()?;
         let KeyUse { commit, fingerprint } = match filed {
             Some(Filed::At(first_use)) => first_use,
@@ -238,6 +244,7 @@ impl Sequencer {
             | Record::WithIdle(..)
             | Record::InTurn(..)
             | Record::Warranted(..)
+            | Record::ReadKeysAfter(_)
             | Record::ReadNotes => {
                 return Err(Error::Internal("this record has no entry of its own".into()));
             }
@@ -379,6 +386,7 @@ pub(crate) fn is_idempotent(record: &Record) -> bool {
         | Record::WithdrawSendings(_)
         | Record::WithdrawReuses(_)
         | Record::ReadNotes
+        | Record::ReadKeysAfter(_)
         | Record::KeepTurn(_)
         | Record::ListGraphs { .. } => true,
         _ => false,

@@ -117,6 +117,11 @@ impl RecentKeys {
         (self.opened_ms, self.newest_ms) = (0, 0);
     }
 
+    /// The keys that are in no generation yet.
+    pub fn open_keys(&self) -> impl Iterator<Item = (Key, KeyUse)> {
+        self.open.iter().map(|(&key, &first_use)| (key, first_use))
+    }
+
     /// The time of the last key, unless it is in a generation.
     pub fn open_newest_ms(&self) -> Option<u64> {
         (!self.open.is_empty()).then_some(self.newest_ms)

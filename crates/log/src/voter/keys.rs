@@ -23,8 +23,8 @@ use crate::storage::RaftSnapshot;
 const READERS_MAX: usize = 2;
 
 #[derive(Serialize, Deserialize)]
-struct FetchKeys {
-    name: Commit,
+pub(crate) struct FetchKeys {
+    pub name: Commit,
 }
 
 impl Message for FetchKeys {

@@ -24,7 +24,7 @@ mod bases;
 mod clock;
 mod deafness;
 mod election;
-mod keys;
+pub(crate) mod keys;
 mod lateness;
 mod leader;
 mod lease;

@@ -426,3 +426,38 @@ fn a_long_write_does_not_commit_after_what_was_forgotten_during_its_pause() {
         outcome_of_long_write(pause, is_turned_away);
     }
 }
+
+/// They are in several files and in the state, and the last is later than the commit that is asked for.
+#[test]
+fn the_keys_of_one_log_are_used_up_in_another() {
+    const KEYS: u64 = 5;
+    let mut found = Vec::new();
+    let keyed = |number: u64| Write {
+        key: Some(IdempotencyKey::new(number.to_string(), 2 + number)),
+        ..insert(number)
+    };
+    let soon = || Instant::now() + 10 * SECOND;
+    sim::run(1, async |world| {
+        let (cluster, mut through) = (Cluster::start(world, 4, 3).await, 0);
+        for number in 0..KEYS {
+            sleep(61 * SECOND).await;
+            through = cluster.write(0, keyed(number)).await;
+        }
+        cluster.write(0, keyed(KEYS)).await;
+        let mut next = Some(0);
+        while let Some(after) = next {
+            let page = cluster.log(3).used_keys(after, through, soon()).await.unwrap();
+            found.extend(page.keys);
+            next = page.rest_after;
+        }
+    });
+    assert_eq!(found.len() as u64, KEYS);
+    sim::run(2, async |world| {
+        let cluster = Cluster::start(world, 3, 3).await;
+        cluster.log(0).use_keys(&found, soon()).await.unwrap();
+        for number in 0..=KEYS {
+            let outcome = cluster.append(1, Record::Write(keyed(number))).await.unwrap();
+            assert_eq!(matches!(outcome, Outcome::KeyRepeated { .. }), number < KEYS, "{outcome:?}");
+        }
+    });
+}

@@ -9,12 +9,14 @@
 //! save     a replica writes its files
 //! stage    a replica makes a load's files of a backup's
 //! extras   the part of the layout that comes along
+//! keys     the idempotency keys that come along
 //! last_write  what tells a cluster from an old copy of it
 //! ```
 
 mod chunks;
 mod extras;
 mod jobs;
+mod keys;
 mod last_write;
 mod place;
 mod save;
@@ -25,6 +27,7 @@ pub use chunks::{MARKER, ShardBackup};
 pub use extras::{AddPrefix, AddRevoked, AddToken, CALL_NAME_HEADER, GetRevoked, GetTokens, Order};
 pub(crate) use jobs::BackupJobs;
 pub use jobs::JobOutcome;
+pub use keys::{AddKeys, GetKeys};
 pub use last_write::GetLastWrite;
 pub use place::{Place, PlaceAddress};
 pub use save::SaveShard;

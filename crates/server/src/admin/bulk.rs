@@ -13,8 +13,8 @@ use axum::{Extension, Router};
 use hexad_log::{LoadId, LoadRecord};
 use hexad_model::{Bucket, Commit, Error, Layout, Placement, ShardId};
 use hexad_node::backup::{
-    AddPrefix, AddRevoked, AddToken, CALL_NAME_HEADER, GetLastWrite, GetRevoked, GetTokens, Order, SaveShard,
-    StageBackup,
+    AddKeys, AddPrefix, AddRevoked, AddToken, CALL_NAME_HEADER, GetKeys, GetLastWrite, GetRevoked, GetTokens,
+    Order, SaveShard, StageBackup,
 };
 use hexad_node::load::confined::{self, ConfinedClient};
 use hexad_node::load::{
@@ -68,6 +68,8 @@ pub fn routes() -> Router<Arc<Server>> {
         .route(GetTokens::PATH, post(answer::<GetTokens>))
         .route(GetRevoked::PATH, post(answer::<GetRevoked>))
         .route(GetLastWrite::PATH, post(answer::<GetLastWrite>))
+        .route(GetKeys::PATH, post(answer::<GetKeys>))
+        .route(AddKeys::PATH, post(answer::<AddKeys>))
         .route(AddRevoked::PATH, post(answer::<AddRevoked>))
         .route(AddPrefix::PATH, post(carry_out::<AddPrefix>))
         .route(AddToken::PATH, post(carry_out::<AddToken>))

@@ -4,6 +4,7 @@ use hexad_model::{Layout, Prefixes, Result, Revoked, Tokens};
 use hexad_node::backup::{AddPrefix, AddRevoked, AddToken, GetRevoked};
 use hexad_stored::named::Named;
 
+use super::keys::SavedKeys;
 use crate::cluster::Cluster;
 
 /// Names and IRIs, with `None` for a built-in prefix that has been deleted.
@@ -14,6 +15,7 @@ pub struct Extras {
     pub tokens: Tokens,
     pub revoked: Revoked,
     pub prefixes: OwnPrefixes,
+    pub keys: Option<SavedKeys>,
 }
 
 /// How they differ from those of a new cluster.
@@ -26,7 +28,7 @@ pub fn own_prefixes(layout: &Layout) -> OwnPrefixes {
 
 impl Extras {
     pub fn is_empty(&self) -> bool {
-        self.tokens.is_empty() && self.revoked.is_empty() && self.prefixes.is_empty()
+        self.tokens.is_empty() && self.revoked.is_empty() && self.prefixes.is_empty() && self.keys.is_none()
     }
 
     /// None of the cluster's own is replaced.
@@ -38,6 +40,11 @@ impl Extras {
                 "warning: the {what} was left out: {reason}. To add it later, restore with --no-data."
             ),
         };
+        if let Some(Err(error)) = self.keys.map(|keys| keys.restore(cluster)) {
+            eprintln!(
+                "warning: idempotency keys were left out, so a write that is sent again may apply twice: {error}"
+            );
+        }
         for (name, iri) in self.prefixes {
             let what = if iri.is_some() { "prefix" } else { "deletion of the prefix" };
             report(format!("{what} {name}"), cluster.order(&AddPrefix { name, iri })?);

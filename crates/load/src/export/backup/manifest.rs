@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::extras::{Extras, OwnPrefixes};
+use super::keys::SavedKeys;
 
 /// Version 1 had no checksum of its own, and is still read.
 const FORMAT_VERSION: u32 = 2;
@@ -28,6 +29,9 @@ pub(super) struct Manifest {
     /// With a checksum of their own, since earlier versions would not take them into the other.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     prefixes: Option<(OwnPrefixes, String)>,
+    /// Likewise.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    keys: Option<(SavedKeys, String)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -59,6 +63,7 @@ impl Manifest {
             needs_token: None,
             bands: Vec::new(),
             prefixes: None,
+            keys: None,
         };
         Self { xxh3: Some(manifest.checksum()), ..manifest }
     }
@@ -67,8 +72,13 @@ impl Manifest {
         self.prefixes = (!prefixes.is_empty()).then(|| (prefixes.clone(), checksum_of(&prefixes)));
     }
 
+    pub fn set_keys(&mut self, keys: Option<SavedKeys>) {
+        self.keys = keys.map(|keys| (keys.clone(), checksum_of(&keys)));
+    }
+
     pub fn extras(&self) -> Extras {
-        Extras { prefixes: self.prefixes.clone().unwrap_or_default().0, ..Extras::default() }
+        let keys = self.keys.clone().map(|(keys, _)| keys);
+        Extras { prefixes: self.prefixes.clone().unwrap_or_default().0, keys, ..Extras::default() }
     }
 
     /// Reads a manifest, and checks it against itself and against the names and sizes of the `files` beside it.
@@ -87,7 +97,11 @@ impl Manifest {
         let may_lack_checksum = format_version == 1 && manifest.xxh3.is_none();
         let has_damaged_prefixes =
             manifest.prefixes.as_ref().is_some_and(|(it, xxh3)| checksum_of(it) != *xxh3);
-        if !may_lack_checksum && manifest.xxh3 != Some(manifest.checksum()) || has_damaged_prefixes {
+        let has_damaged_keys = manifest.keys.as_ref().is_some_and(|(it, xxh3)| checksum_of(it) != *xxh3);
+        if !may_lack_checksum && manifest.xxh3 != Some(manifest.checksum())
+            || has_damaged_prefixes
+            || has_damaged_keys
+        {
             return Err("its manifest is damaged, or has been edited".into());
         }
 

@@ -11,6 +11,7 @@
 mod claim;
 mod extras;
 mod files;
+mod keys;
 mod manifest;
 mod private;
 
@@ -30,6 +31,7 @@ use parking_lot::Mutex;
 use self::claim::{CLAIM, Claim};
 use self::extras::{Extras, own_prefixes};
 use self::files::Catalog;
+use self::keys::SavedKeys;
 use self::manifest::{MANIFEST, Manifest, Part, is_part_name, manifest_name, tag_of_manifest};
 use super::{ExportOptions, Exported, compress, export};
 use crate::cluster::{Cluster, Connection};
@@ -127,7 +129,7 @@ fn write_backup(cluster: &Cluster, options: &ExportOptions, claim: Claim<'_>) ->
         cluster.runtime.block_on(claim.put(&part.name, bytes.into()))
     };
     let filling = Mutex::new(Vec::new());
-    let Exported { commit, quads, .. } = export(
+    let Exported { at, commit, quads, .. } = export(
         cluster,
         options,
         |_| Ok(()),
@@ -149,6 +151,7 @@ fn write_backup(cluster: &Cluster, options: &ExportOptions, claim: Claim<'_>) ->
     let layout = cluster.fetch_layout(Commit::MAX)?;
     manifest.bands = layout.bands.list().to_vec();
     manifest.set_prefixes(own_prefixes(&layout));
+    manifest.set_keys(SavedKeys::fetch(cluster, at));
     cluster.runtime.block_on(claim.finish(&manifest))?;
     Ok(manifest)
 }
@@ -177,8 +180,9 @@ pub async fn restore(connection: Connection, args: RestoreArgs) -> ExitCode {
         }
     }
     let add_extras = move |cluster: &Cluster| {
-        let read = || cluster.runtime.block_on(read_extras(&args));
-        extras.get().cloned().map_or_else(read, Ok)?.restore(cluster, quiet)
+        // Without the quads, a key would vouch for a write that may not be there.
+        let read = || Ok(Extras { keys: None, ..cluster.runtime.block_on(read_extras(&args))? });
+        extras.get().cloned().map_or_else(read, Ok::<_, Error>)?.restore(cluster, quiet)
     };
     match async { interruptibly(Cluster::connect(connection).await?, add_extras).await? }.await {
         Ok(()) => ExitCode::SUCCESS,

@@ -14,6 +14,7 @@ use hexad_stored::{Stored, Syntax, decode_record, encode_record};
 use serde::{Deserialize, Serialize};
 
 use crate::export::backup::extras::OwnPrefixes;
+use crate::export::backup::keys::SavedKeys;
 
 const MARKER_TEXT: &str =
     "`hexad backup --files` writes here. Its backups share their chunks, so delete none of those.\n";
@@ -38,6 +39,9 @@ pub struct FilesManifest {
     /// The numbers of its history's commits, from format 16 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub numbering: Option<Timeline>,
+    /// From format 18 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub keys: Option<SavedKeys>,
 }
 
 impl Stored for FilesManifest {

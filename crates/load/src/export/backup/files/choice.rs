@@ -95,7 +95,12 @@ impl Catalog<'_> {
         let manifest = self.read(entry).await.map_err(|error| self.choose_another(&error.to_string()))?;
         let mut revoked = manifest.revoked.clone();
         revoked.add(revoked_in_any(&heads).ids());
-        let extras = Extras { tokens: manifest.tokens.clone(), revoked, prefixes: manifest.prefixes.clone() };
+        let extras = Extras {
+            tokens: manifest.tokens.clone(),
+            revoked,
+            prefixes: manifest.prefixes.clone(),
+            keys: manifest.keys.clone(),
+        };
         Ok((manifest, extras))
     }
 
@@ -159,6 +164,7 @@ mod tests {
         let place = Place::in_store("place", Box::new(InMemory::new()));
         for (index, &(number, commit)) in backups.iter().enumerate() {
             let manifest = FilesManifest {
+                keys: None,
                 commit: CommitNumber(commit),
                 shards: vec![ShardBackup {
                     shard: ShardId::ALL,

@@ -14,6 +14,7 @@ use super::choice::revoked_in_any;
 use super::{Catalog, FilesManifest, is_final, run_job};
 use crate::cluster::{Cluster, RETRY_PAUSE};
 use crate::export::backup::extras::own_prefixes;
+use crate::export::backup::keys::SavedKeys;
 use crate::export::backup::private::make_private;
 use crate::patience::{Hindrance, Patience};
 use crate::progress::{Amount, progress_bar};
@@ -110,6 +111,7 @@ fn save_at(
         .filter(|&hub| layout.hubs.state(hub, commit) == HubState::Spread);
     let tokens = cluster.ask_anyone(&GetTokens)?.0;
     let revoked = cluster.ask_anyone(&GetRevoked)?;
+    let keys = SavedKeys::fetch(cluster, commit);
     let needs_token = cluster.ask_anyone(&GetAudience)? == Audience::TokenHolders;
 
     let address = PlaceAddress::from_env(&place.name)?;
@@ -151,7 +153,18 @@ fn save_at(
     let numbering = Some(layout.timeline.numbering());
     let hubs = hubs.collect();
     Ok((
-        FilesManifest { commit, shards, hubs, tokens, needs_token, bands, prefixes, revoked, numbering },
+        FilesManifest {
+            commit,
+            shards,
+            hubs,
+            tokens,
+            needs_token,
+            bands,
+            prefixes,
+            revoked,
+            numbering,
+            keys,
+        },
         new_bytes,
     ))
 }
