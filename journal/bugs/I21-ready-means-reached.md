@@ -10,7 +10,10 @@
 | **`AskTwin` with no address of one's own** | Built. It already makes the peer dial the address in its layout, in every version since format 13. |
 
 The node needs the call of the leader, of two random members and, if it votes, of all voters. Those other than the leader count only if they answer within half a second that they run, so a dead zone keeps nobody unready.
-That is three or four handshakes for a member, once at each start. A node that becomes unreachable later is not noticed by this rule.
+That is three or four handshakes for a member, once at each start.
+
+A voter that became unreachable later went on saying that it was ready, over the connections that it had (KN70). It now has one other voter call it back every 20 s, and is unready if none of those that answer can.
+It takes all of them, so that a voter which cannot dial out does not make the running ones unready. It still keeps a restarted one so, and rightly: the two could not elect a leader if the third were restarted next.
 
 The peer's dial had a limit of 1 s, with which no node became ready where connections take 3 s to open. A call back has 10 s. A peer of format 16 keeps its 1 s.
 

@@ -42,8 +42,8 @@ pub struct Node {
     pub(crate) cpu_use: parking_lot::Mutex<crate::cpu_use::CpuUse>,
     /// What a quorum said was committed, once this node had started and was a member.
     pub(crate) arrival: OnceLock<ReadPoint>,
-    /// Set once its peers have shown that they can dial this process.
-    pub(crate) reached: OnceLock<()>,
+    /// Whether its peers have shown that they can dial this process.
+    pub(crate) is_reached: std::sync::atomic::AtomicBool,
     /// Set once the node has found that only an operator can put its cluster in a format that is served.
     pub(crate) needs_operator: OnceLock<()>,
     /// Set before the first request, if the folder had such a note.
@@ -124,7 +124,7 @@ impl Node {
             queries,
             ontologies: Default::default(),
             arrival: OnceLock::new(),
-            reached: OnceLock::new(),
+            is_reached: false.into(),
             needs_operator: OnceLock::new(),
             withdrawn: OnceLock::new(),
             last_commit,

@@ -185,7 +185,7 @@ impl Node {
         // Until the log knows that it is back, a start on copies of the voters' disks would not wait for it.
         let is_known_alive = !layout.placement.given_up.contains(&me.id);
         let is_in_place = is_known_alive
-            && self.reached.get().is_some()
+            && self.is_reached.load(std::sync::atomic::Ordering::Relaxed)
             && is_vote_secure
             && is_whole(&layout.placement, &me.zone);
         let disk_sickness = self.env().disk.sickness();

@@ -131,7 +131,7 @@ impl Bootstrap {
         // Only now may it be given a vote. Before, a restart would make it look like a voter that has lost its disk.
         node.arrival.get_or_init(|| arrival);
         let (this, arrived) = (self.clone(), node.clone());
-        let _asking = self.env().tasks.spawn(async move { this.wait_until_reached(&arrived).await });
+        let _asking = self.env().tasks.spawn(async move { this.watch_reachability(&arrived).await });
         loop {
             sleep(self.0.config.settings.review_interval).await;
             // A running node does not read its identity, so damage would otherwise stay until a restart or a recovery.
