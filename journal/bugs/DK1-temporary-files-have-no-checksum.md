@@ -13,6 +13,7 @@
 - Parquet that comes through a pipe is copied to a plain file, whose checksum is compared after it has been read.
 - The library cannot write pages' checksums. So an answer in Parquet has one checksum of all its bytes, in the name of its writer (`tables/src/seal.rs`). In a key-value note, pyarrow would copy it into a rewritten file, which would then be refused.
 - A dump in a file has a line with the sum of its lines' hashes. A dump of an earlier version has none, and is kept once.
+  The independent test of this fix found that a load ignored that line (LD5). It now refuses a dump that has its own number of lines and another sum, and says which line to remove after an edit.
 
 **Cost.** A thousandth more scratch space, and one more copy of each byte. A load reads hexad's own Parquet twice.
 

@@ -15,8 +15,18 @@
 | OS7 | pandas could not read a frame with `9999-12-31T23:59:59-05:00`. | The local year was tested. | The moment is tested in UTC. |
 | LM7 | Lists of repeated strings took 450 MiB of 128. | Batches were sized by encoded bytes. | They are sized by the number of values too, and the footer and large batches are reserved. |
 
+The independent test of these fixes found five gaps, which are closed:
+
+| bug | what was left | fix |
+| --- | --- | --- |
+| LD2 | The first fix refused a sound file whose note of pandas' had a bare `NaN`. | That note is read only without Arrow's, and may have one. |
+| LD3 | `BNODE()` or `UUID()` still paired two lists. | A value that is drawn depends on both. |
+| LD4 | `OPTIONAL { BIND(?other AS ?name) }` erased the cell where `?other` was empty. | The cell stays if the value is missing for want of a cell. `COALESCE()` still unbinds it. |
+| LD6 | A few long lists among empty ones took 1.4 GiB. | Lists, and texts that share their starts, are decoded 16 rows at a time. |
+| LD7 | One partition of a Delta table was loaded. | The folders above are looked at too. |
+
 **Cost.** Mappings that compared across types, or used text as a test, now fail with advice. A UUID is text, where it was `xsd:hexBinary`.
 
-**What is left.** `COALESCE(xsd:decimal(?v), 0)` gives 0 for `1,5`, which is what the mapping asks for. A batch is sized by its row group's mean row, and is reserved only once it is decoded, so very uneven rows and very large pages can still pass `--memory` (KN161).
+**What is left.** `COALESCE(xsd:decimal(?v), 0)` gives 0 for `1,5`, which is what the mapping asks for. A batch is reserved only once it is decoded, so huge rows and very large pages can still pass `--memory` (KN161).
 
-**Tests.** The last eight of `crates/tables/tests/mapping.rs`, `a_column_stays_text_if_any_value_would_change`, and two on tables in `tests/tests/published_data.rs`.
+**Tests.** The last ten of `crates/tables/tests/mapping.rs`, `a_column_stays_text_if_any_value_would_change`, and two on tables in `tests/tests/published_data.rs`.

@@ -10,6 +10,7 @@
 | WB7 | A few triples in the default graph hid the named ones from a newcomer, and changed a tab that had never run. | The guess looked at named graphs only if the default graph was empty, and was kept only after a run. | The answer says that there are named graphs until somebody has chosen, and a tab keeps what it has shown. |
 | WB4 | An ontology in a named graph could not be used. | There was no control for `axioms`. | A box beside *Infer*, which links carry. |
 | WB3, WB6, WB9 | A download lost its run's timeout. An unfinished stage showed NaN. Two lists counted differently. | | The timeout is kept, the stage says "unfinished", and a remark tells how triples are counted. |
+| LD8, LD9 | The independent test of these fixes found that a quick second press answered the new question, and that *Run it for up to 10 minutes* sent whatever the editor held by then. | | An answer counts only after the time of a double click, and the button repeats its own request. |
 
 **Cost.** One more short query when the page opens, and one more click to repeat an update.
 

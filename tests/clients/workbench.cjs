@@ -138,6 +138,7 @@ async function main(url, screenshots) {
   }
   await start();
   await shown(".yasr_results", "was not sent");
+  await page.waitForTimeout(600);
   await start();
   await committed();
   assert.equal(await tubes("heldKey"), 2);

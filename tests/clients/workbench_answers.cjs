@@ -10,7 +10,11 @@ const TAB = ".tabPanel.active";
 const see = (page, selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
 const write = (page, text) => page.locator(`${TAB} .yasqe .CodeMirror`).evaluate(({ CodeMirror }, it) => CodeMirror.setValue(it), text);
 const run = async (page, text) => (await write(page, text), page.click(`${TAB} .yasqe_queryButton`));
-const outcome = (page, text) => see(page, `${TAB} .yasr_results`, text);
+async function outcome(page, text) {
+  await see(page, `${TAB} .yasr_results`, text);
+  // A question takes longer to read than a double click.
+  if ((await page.innerText(`${TAB} .yasr_results`)).includes("was not sent")) await page.waitForTimeout(600);
+}
 const numbers = (length) => `VALUES ?n { ${Array.from({ length }, (_, n) => n).join(" ")} }`;
 const column = (page, number) => page.locator(`${TAB} tbody td:nth-child(${number + 1})`).allTextContents();
 const delay = (page, address) => page.route(address, (route) => setTimeout(() => route.continue().catch(() => {}), 2000));
@@ -159,6 +163,7 @@ const checks = {
       await page.click(`${TAB} .yasqe_queryButton`);
       await outcome(page, shown);
       assert.equal(sent.pop(), expected);
+      assert(!(await page.isChecked("#allow-loss")));
       await page.waitForTimeout(600);
     }
     for (const leave of [() => page.reload(), async () => (await page.click(".addTab"), page.click(".tab.active .closeTab"))]) {
@@ -363,6 +368,15 @@ const checks = {
     }
   },
 
+  async aSecondPressDoesNotAnswerTheQuestion(page) {
+    await run(page, insertTube("pressed"));
+    await outcome(page, /Committed/);
+    await page.waitForTimeout(600);
+    await page.locator(`${TAB} .yasqe .CodeMirror`).evaluate(({ CodeMirror }) => CodeMirror.query().then(() => CodeMirror.query()));
+    await outcome(page, /was not sent/);
+    assert.equal(await tubes("pressed"), 1);
+  },
+
   async anOntologyInANamedGraphCanBeChosen(page, open) {
     await send({ update: "INSERT DATA { GRAPH <urn:w:ontology> { <urn:w:Twin> rdfs:subClassOf <urn:w:Relative> } }" });
     await page.check("#all-graphs");
@@ -387,6 +401,8 @@ const checks = {
   async aDownloadHasTheTimeOfItsRun(page) {
     await page.route(/sparql\?$/, (route) => route.fulfill({ status: 504, json: { status: 504, detail: "Late." } }));
     await run(page, "SELECT ('slow' AS ?a) {}");
+    await see(page, `${TAB} .warning`, "ran out of time");
+    await write(page, insertTube("typedMeanwhile"));
     await page.getByText("Run it for up to 10 minutes").click();
     await see(page, `${TAB} td`, "slow");
     const download = page.waitForEvent("download");

@@ -655,6 +655,11 @@ fn a_folder_whose_files_may_hold_deleted_or_unfinished_rows_is_refused() {
     ] {
         assert!(with(name, 1).contains("deleted or unfinished"), "{name}");
     }
+    let table = tempfile::tempdir().unwrap();
+    let partition = table.path().join("year=2020");
+    [&partition, &table.path().join("_delta_log")].iter().for_each(|it| std::fs::create_dir(it).unwrap());
+    write(&partition, "part-0.csv", "n\n1\n");
+    assert!(load(&cluster, &[mapping, partition.to_str().unwrap()], 1).contains("deleted or unfinished"));
     with("_SUCCESS", 0);
     with("_year=2020/part-1.csv", 0);
 }

@@ -7,6 +7,7 @@
 use std::io::{self, Read};
 
 use hexad_model::CommitNumber;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 /// The first line of a dump, and of a backup's first part.
 pub const DUMP_BEGINS: &str = "# hexad dump begins\n";
@@ -35,9 +36,14 @@ pub fn dump_of_commit(commit: CommitNumber) -> String {
     format!("{COMMIT_PREFIX}{commit}\n")
 }
 
-/// The line before the last of a dump in a file, unless it has no quads. `checksum` covers the lines before it.
+/// The line before the last of a dump in a file, unless it has no quads. `checksum` covers the lines of those.
 pub fn dump_checksum(checksum: u64) -> String {
     format!("{CHECKSUM_PREFIX}{checksum:016x}\n")
+}
+
+/// Adds a line, without its line break, to a dump's checksum. It is a sum, since the threads of a dump append in any order.
+pub fn with_dump_line(checksum: u64, line: &[u8]) -> u64 {
+    checksum.wrapping_add(xxh3_64(line))
 }
 
 /// What the first lines of a dump say of it.
@@ -72,6 +78,7 @@ pub(crate) struct DumpMarks {
     quads_promised: u64,
     backup_id: Option<Vec<u8>>,
     mixes_backups: bool,
+    checksum: Option<u64>,
 }
 
 impl DumpMarks {
@@ -89,7 +96,9 @@ impl DumpMarks {
         } else if let Some(quads) = quads_in_ending(line) {
             self.endings += 1;
             self.quads_promised = self.quads_promised.saturating_add(quads);
-        } else if ![COMMIT_PREFIX, CHECKSUM_PREFIX].iter().any(|prefix| line.starts_with(prefix.as_bytes())) {
+        } else if let Some(digits) = line.strip_prefix(CHECKSUM_PREFIX.as_bytes()) {
+            self.checksum = u64::from_str_radix(&String::from_utf8_lossy(digits), 16).ok();
+        } else if !line.starts_with(COMMIT_PREFIX.as_bytes()) {
             return false;
         }
         true
@@ -135,38 +144,70 @@ pub(crate) struct WholeDumps<R> {
     unfinished_line: Vec<u8>,
     /// Those that are neither marks nor empty.
     lines: u64,
+    /// Of those lines, once a dump has begun, and of all of the unfinished one.
+    checksum: u64,
+    unfinished_checksum: Box<Xxh3>,
 }
 
 impl<R: Read> WholeDumps<R> {
     pub fn new(text: R, is_checked: bool) -> Self {
-        Self { text, marks: is_checked.then(DumpMarks::default), unfinished_line: Vec::new(), lines: 0 }
+        Self {
+            text,
+            marks: is_checked.then(DumpMarks::default),
+            unfinished_line: Vec::new(),
+            lines: 0,
+            checksum: 0,
+            unfinished_checksum: Box::default(),
+        }
     }
 
     fn scan(&mut self, bytes: &[u8]) {
         let mut start = 0;
         for end in memchr::memchr2_iter(b'\n', b'\r', bytes) {
-            if self.unfinished_line.is_empty() {
-                self.count_line(&bytes[start..end]);
-            } else {
-                extend_line_end(&mut self.unfinished_line, &bytes[start..end]);
+            let line = &bytes[start..end];
+            if !self.unfinished_line.is_empty() {
+                self.extend_line(line);
                 self.finish_line();
+            } else if self.count_line(line) {
+                self.checksum = with_dump_line(self.checksum, line);
             }
             start = end + 1;
         }
-        extend_line_end(&mut self.unfinished_line, &bytes[start..]);
+        self.extend_line(&bytes[start..]);
+    }
+
+    fn extend_line(&mut self, piece: &[u8]) {
+        extend_line_end(&mut self.unfinished_line, piece);
+        self.unfinished_checksum.update(piece);
     }
 
     fn finish_line(&mut self) {
         let line = std::mem::take(&mut self.unfinished_line);
-        self.count_line(&line);
+        if self.count_line(&line) {
+            self.checksum = self.checksum.wrapping_add(self.unfinished_checksum.digest());
+        }
+        self.unfinished_checksum.reset();
     }
 
-    fn count_line(&mut self, line: &[u8]) {
-        let Some(marks) = &mut self.marks else { return };
+    /// Gives whether a dump's checksum covers it.
+    fn count_line(&mut self, line: &[u8]) -> bool {
+        let Some(marks) = &mut self.marks else { return false };
         let line = line.trim_ascii_end();
-        if line.ends_with(b".") || !(line.is_empty() || marks.note(line)) {
-            self.lines += 1;
+        let is_counted = line.ends_with(b".") || !(line.is_empty() || marks.note(line));
+        self.lines += u64::from(is_counted);
+        is_counted && marks.beginnings > 0
+    }
+
+    /// Only one dump with just its own number of lines can be checked. Any other has been added to on purpose.
+    fn check_unchanged(&self, marks: &DumpMarks) -> Result<(), String> {
+        let is_one_dump = marks.beginnings == 1 && marks.endings == 1 && marks.quads_promised == self.lines;
+        if is_one_dump && marks.checksum.is_some_and(|checksum| checksum != self.checksum) {
+            return Err(format!(
+                "this dump has been damaged or edited. If you have edited it, remove its line that begins with `{}`",
+                CHECKSUM_PREFIX.trim_end()
+            ));
         }
+        Ok(())
     }
 }
 
@@ -179,7 +220,10 @@ impl<R: Read> Read for WholeDumps<R> {
                 self.finish_line();
             }
             if let Some(marks) = &self.marks {
-                marks.check_whole(self.lines).map_err(io::Error::other)?;
+                marks
+                    .check_whole(self.lines)
+                    .and_then(|()| self.check_unchanged(marks))
+                    .map_err(io::Error::other)?;
             }
         }
         Ok(count)
@@ -236,7 +280,17 @@ mod tests {
     }
 
     fn dump() -> String {
-        [DUMP_BEGINS, &dump_of_commit(CommitNumber(7)), QUAD, QUAD, &dump_checksum(1), &dump_ends(2)].concat()
+        let checksum = [QUAD.trim_end().as_bytes(); 2].into_iter().fold(0, with_dump_line);
+        [DUMP_BEGINS, &dump_of_commit(CommitNumber(7)), QUAD, QUAD, &dump_checksum(checksum), &dump_ends(2)]
+            .concat()
+    }
+
+    #[test]
+    fn a_dump_with_a_changed_value_is_refused_until_its_checksum_is_removed() {
+        let changed = dump().replacen("urn:s", "urn:r", 1);
+        assert!(!is_whole(&changed));
+        let lines = changed.split_inclusive('\n').filter(|line| !line.starts_with(CHECKSUM_PREFIX));
+        assert!(is_whole(&String::from_iter(lines)));
     }
 
     #[test]

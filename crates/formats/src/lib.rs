@@ -46,6 +46,7 @@ pub use compression::{decompress, decompress_reserving, extension, format_of_nam
 pub use document::{BlankNodes, Document, RemoteContext, Sink, table_text};
 pub use dump_marks::{
     DUMP_BEGINS, DUMP_CONTINUES, DumpHead, dump_checksum, dump_ends, dump_of_backup, dump_of_commit,
+    with_dump_line,
 };
 pub use file_version::FileVersion;
 pub use foreign::refuse_by_name;

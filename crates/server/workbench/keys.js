@@ -87,6 +87,7 @@ export class SentUpdates {
   #last;
   /** The run that was held back last, and why. */
   #warned = "";
+  #warnedAtMs = 0;
 
   /**
    * Chooses the key for a run, which is in doubt until `settle` is called. A run that might apply the update twice is first
@@ -105,9 +106,11 @@ export class SentUpdates {
     let warning = "";
     if (doubtful && (Date.now() - doubtful.sentAtMs >= KEY_LIFETIME_MS || doubtful.sender !== sender)) warning = KEY_IS_VOID;
     else if (!earlier && stored && !this.#told.has(stored.key)) warning = `${applied(stored)} Run it again to apply it anew.`;
-    if ((!warning || this.#warned === name + warning) && !writeNote(name, sending)) warning ||= STORAGE_IS_FULL;
-    if (warning && this.#warned !== name + warning) {
-      this.#warned = name + warning;
+    // The second press of a pair has not read the warning.
+    const isAnswered = () => this.#warned === name + warning && atMs - this.#warnedAtMs >= DOUBLE_CLICK_MS;
+    if ((!warning || isAnswered()) && !writeNote(name, sending)) warning ||= STORAGE_IS_FULL;
+    if (warning && !isAnswered()) {
+      if (this.#warned !== name + warning) [this.#warned, this.#warnedAtMs] = [name + warning, atMs];
       return { warning };
     }
 

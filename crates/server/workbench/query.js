@@ -180,7 +180,7 @@ function showCommit() {
 }
 
 /** A tab shows only what became of its latest request. Aborting one closes its connection, which cancels it on every node. */
-async function run(parameters, timeout) {
+async function run(parameters, timeout, repeated) {
   const tab = yasgui.getTab();
   if (!tab) return;
   const [yasqe, yasr, state] = [tab.getYasqe(), tab.getYasr(), stateOf(tab)];
@@ -188,7 +188,8 @@ async function run(parameters, timeout) {
   if (state.request?.kind === "update" && state.request.isRunning) return;
   yasqe.abortQuery();
   const controller = new AbortController();
-  const request = { kind: yasqe.getQueryMode(), text: sentText(yasqe), parameters, timeout, signal: controller.signal, isRunning: true };
+  const { kind, text } = repeated ?? { kind: yasqe.getQueryMode(), text: sentText(yasqe) };
+  const request = { kind, text, parameters, timeout, signal: controller.signal, isRunning: true };
   state.request = Object.assign(request, { settings: settingsOf(tab), wantsLoss: takeAllowLoss() });
   forgetAnswer(yasr);
   yasqe.emit("query", controller, controller); // Turns the button into one that stops the request.
@@ -210,7 +211,7 @@ async function run(parameters, timeout) {
   if (outcome.warning) yasr.rootEl.prepend(element("p", { className: "warning" }, `Note that ${outcome.warning}.`));
   if (outcome.hint) yasr.rootEl.prepend(element("p", { className: "warning" }, outcome.hint));
   if (outcome.isLate && request.kind === "query" && !timeout) {
-    const again = element("button", { onclick: () => run(parameters, LONG_SECONDS) }, `Run it for up to ${LONG_SECONDS / 60} minutes`);
+    const again = element("button", { onclick: () => run(parameters, LONG_SECONDS, request) }, `Run it for up to ${LONG_SECONDS / 60} minutes`);
     yasr.rootEl.prepend(element("p", { className: "warning" }, "The query ran out of time. ", again));
   }
 }

@@ -17,6 +17,7 @@ use hexad_tables::{Barren, CELL_END, FrameFormat, FrameWriter, Mapping, Quotes, 
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::data_type::{Int96, Int96Type};
+use parquet::file::metadata::KeyValue;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 use parquet::schema::types::SchemaDescriptor;
@@ -341,6 +342,11 @@ fn a_column_keeps_its_cell_where_an_optional_does_not_set_it() {
         values("OPTIONAL { FILTER(?lab != 'A') OPTIONAL { FILTER(?lab = 'B') BIND('x' AS ?code) } }"),
         "e1 x e3"
     );
+    for pattern in ["BIND(?other AS ?code)", "?code apf:strSplit (?other ';')"] {
+        let text = format!("CONSTRUCT {{ :s :p ?code }} {{ OPTIONAL {{ {pattern} }} }}");
+        assert_eq!(triples("code,other\na,\nb,c\n", &text), ["<s> <p> \"a\"", "<s> <p> \"c\""]);
+    }
+    assert_eq!(values("OPTIONAL { BIND(IF(?code = 'e2', COALESCE(), ?code) AS ?code) }"), "e1 e3");
     let new_name = "CONSTRUCT { :s :p ?new } { OPTIONAL { FILTER(?lab = 'B') BIND(?lab AS ?new) } }";
     assert_eq!(triples("lab\nA\nB\n", new_name), ["<s> <p> \"B\""]);
 }
@@ -455,6 +461,8 @@ fn the_items_of_two_lists_are_never_paired() {
     for text in [
         "CONSTRUCT { [] :ion ?ion; :level ?level } {}",
         "CONSTRUCT { ?s :level ?level } { BIND(IRI(CONCAT('urn:', ?ion)) AS ?s) }",
+        "CONSTRUCT { ?s :ion ?ion; :level ?level } { BIND(BNODE() AS ?s) }",
+        "CONSTRUCT { ?s :ion ?ion; :level ?level } { BIND(UUID() AS ?s) }",
         "CONSTRUCT { :s :sodium ?level } { FILTER(?ion = 'Na') }",
         "CONSTRUCT { :s :sodium ?x } { OPTIONAL { FILTER(?ion = 'Na') BIND(?level AS ?x) } }",
     ] {
@@ -502,4 +510,28 @@ fn hexads_own_parquet_loads_exactly_or_not_at_all_whichever_byte_changes() {
         changed[at] ^= 1;
         assert!(read(&changed).ok().is_none_or(|triples| triples == expected), "byte {at}");
     }
+}
+
+#[test]
+fn a_few_long_lists_among_many_empty_ones_are_not_decoded_at_once() {
+    let mut list = ListBuilder::new(StringBuilder::new());
+    (0..100_000).for_each(|row| list.append_value(vec![Some("x"); if row < 200 { 1000 } else { 0 }]));
+    let mapping = mapping("CONSTRUCT { :s :p ?v } {}").unwrap();
+    let mut table = Table::parquet(parquet(vec![column("v", list.finish())], None), &mapping).unwrap();
+    assert!(!table.next(|_| Ok(())).unwrap().unwrap().is_long());
+}
+
+#[test]
+fn a_note_of_pandas_may_have_a_missing_number() {
+    let (field, values) = column("v", Int64Array::from(vec![1]));
+    let batch = RecordBatch::try_new(Arc::new(Schema::new(vec![field])), vec![values]).unwrap();
+    let file = tempfile::tempfile().unwrap();
+    let mut writer = ArrowWriter::try_new(&file, batch.schema(), None).unwrap();
+    writer.append_key_value_metadata(KeyValue::new(
+        "pandas".into(),
+        r#"{"columns": [{"name": NaN}]}"#.to_owned(),
+    ));
+    writer.write(&batch).unwrap();
+    writer.close().unwrap();
+    assert_eq!(values_of(file), "\"1\"^^<integer>");
 }

@@ -27,6 +27,13 @@ fn assert_unrelated(cluster: &Cluster, graph: &str) {
     }
 }
 
+fn renew(cluster: &Cluster) {
+    let page = include_str!("../../../docs/running/upgrading.md");
+    let recipe = page.split_once("```sparql\n").unwrap().1.split_once("```").unwrap().0;
+    let output = cluster.hexad(&["update", "--allow-loss", recipe]);
+    assert!(output.status.success(), "{output:?}");
+}
+
 fn each(text: impl Fn(usize) -> String) -> String {
     (0..NODES).map(text).collect()
 }
@@ -87,10 +94,8 @@ fn no_way_in_numbers_its_blank_nodes() {
 
 #[test]
 fn the_manuals_update_renews_every_label_and_keeps_the_graph() {
-    let page = include_str!("../../../docs/running/upgrading.md");
-    let recipe = page.split_once("```sparql\n").unwrap().1.split_once("```").unwrap().0;
     let cluster = start();
-    cluster.update(1, recipe).ok();
+    renew(&cluster);
     let data =
         "_:a <urn:p> _:b, 1 . <urn:s> <urn:p> _:a GRAPH <urn:g> { _:b <urn:q> _:c, _:a . <urn:s> <urn:p> 2 }";
     cluster.update(1, &format!("INSERT DATA {{ {data} }}")).ok();
@@ -98,9 +103,21 @@ fn the_manuals_update_renews_every_label_and_keeps_the_graph() {
     let terms = || cluster.select(1, &format!("SELECT ?s ?o {{ {all} }}")).concat();
     let labels = || BTreeSet::from_iter(terms().into_iter().filter(|term| term.starts_with("_:")));
     let before = labels();
-    cluster.update(1, recipe).ok();
+    renew(&cluster);
     assert_eq!((before.len(), labels().len(), terms().len()), (3, 3, 12));
     assert!(labels().is_disjoint(&before));
     let linked = "<urn:s> <urn:p> ?a . ?a <urn:p> ?b, 1 GRAPH <urn:g> { ?b <urn:q> ?c, ?a FILTER(?c != ?a) }";
     assert_eq!(cluster.select(1, &format!("SELECT ?c {{ {linked} }}")).len(), 1);
+}
+
+#[test]
+fn the_manuals_update_renews_the_names_of_graphs_too() {
+    let cluster = start();
+    let path = cluster.dir().join("said.trig");
+    std::fs::write(&path, "_:g <urn:saidBy> <urn:ann> . _:g { <urn:s> <urn:p> 1 }").unwrap();
+    assert!(cluster.hexad(&["load", path.to_str().unwrap()]).status.success());
+    let said = || cluster.select(1, "SELECT ?g { ?g <urn:saidBy> ?who GRAPH ?g { ?s ?p 1 } }");
+    let before = said();
+    renew(&cluster);
+    assert!(said().len() == 1 && said() != before, "{:?}", said());
 }

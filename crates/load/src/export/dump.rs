@@ -11,11 +11,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use hexad_formats::{
     DUMP_BEGINS, DumpHead, decompress, dump_checksum, dump_ends, dump_of_commit, format_of_name,
+    with_dump_line,
 };
 use hexad_model::{Error, Result, Timeline};
 use oxrdfio::RdfFormat;
 use parking_lot::Mutex;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::take_name::take_name;
 use super::{ExportOptions, Exported, compress, export};
@@ -124,7 +124,10 @@ fn dump_to_file(cluster: &Cluster, options: &ExportOptions, path: &Path) -> Resu
         Mutex::new(tempfile::Builder::new().suffix(".partial").make_in(folder, create).map_err(failed)?);
     let checksum = AtomicU64::new(0);
     let append = |text: &str| {
-        checksum.fetch_add(text.split_inclusive('\n').map(str::as_bytes).fold(0, with_line), Relaxed);
+        checksum.fetch_add(
+            text.lines().filter(|line| !line.starts_with('#')).map(str::as_bytes).fold(0, with_dump_line),
+            Relaxed,
+        );
         let bytes = encode(text)?;
         file.lock().write_all(&bytes).map_err(failed)
     };
@@ -175,11 +178,6 @@ fn stands_in_for(new: &Exported, timeline: &Timeline, old: &Path) -> Result<(), 
     }
 }
 
-/// A sum, since the threads of a dump append their lines in any order.
-fn with_line(checksum: u64, line: &[u8]) -> u64 {
-    checksum.wrapping_add(xxh3_64(line))
-}
-
 /// `None` unless its last two lines fit all the others. The commit says nothing of what was done to a dump afterwards.
 fn quads_if_unchanged(path: &Path) -> io::Result<Option<u64>> {
     let mut text = BufReader::new(decompress(&path.to_string_lossy(), File::open(path)?, WINDOW_BYTES_MAX)?);
@@ -187,8 +185,9 @@ fn quads_if_unchanged(path: &Path) -> io::Result<Option<u64>> {
     let [mut last_but_one, mut last, mut line] = [const { Vec::new() }; 3];
     while text.read_until(b'\n', &mut line)? > 0 {
         count += 1;
-        if count > 2 {
-            checksum = with_line(checksum, &last_but_one);
+        // Two marks come before the quads, and two after them.
+        if count > 4 {
+            checksum = with_dump_line(checksum, last_but_one.trim_ascii_end());
         }
         (last_but_one, last, line) = (last, line, last_but_one);
         line.clear();

@@ -3,6 +3,8 @@
 //! A row with two lists is mapped once for each combination of their items. That is harmless while each triple follows
 //! from one of them alone. Otherwise `[Na, K]` beside `[140, 4]` would give four measurements, of which two are made up.
 
+use hexad_sparql::{Expr, Function};
+
 use super::{Mapping, Place, Step};
 
 /// Whether a value depends on the first column, and on the second.
@@ -17,7 +19,10 @@ impl Mapping {
     pub(crate) fn pairs(&self, columns: [usize; 2]) -> bool {
         let mut slots = Vec::from_iter((0..self.names.len()).map(|slot| columns.map(|it| it == slot)));
         let read = |slots: &[Sources], expression: usize| {
-            either(self.expressions[expression].columns().iter().map(|&slot| slots[slot]))
+            let expr = &self.expressions[expression];
+            // It is drawn anew for each combination, unlike a blank node with a label.
+            let is_drawn = |part: &Expr| matches!(part, Expr::Call(Function::BNode | Function::Uuid | Function::StrUuid | Function::Rand, arguments) if arguments.is_empty());
+            either(expr.columns().iter().map(|&slot| slots[slot]).chain([[expr.count(is_drawn) > 0; 2]]))
         };
         // For the whole pattern and each `OPTIONAL` that is open, what its filters read, and the slots that it sets.
         let mut groups = vec![(Sources::default(), &[][..], &[][..])];

@@ -81,6 +81,10 @@ impl<'m> Run<'m> {
                     None => {
                         let fault = self.formulas[expression].fault(&self.slots)?;
                         self.slots.0[slot].fail(fault);
+                        let read = mapping.expressions[expression].columns();
+                        if read.iter().any(|&from| self.slots.0[from].term().is_none()) {
+                            self.keep_cell(slot);
+                        }
                     }
                 },
                 Step::Filter { expression } => {
@@ -96,7 +100,10 @@ impl<'m> Run<'m> {
                 }
                 Step::Expand { from, slot } => self.expand(from, slot),
                 Step::Split { from, ref separator, slot } => {
-                    let Some(text) = self.text_for(from, slot, "apf:strSplit") else { continue };
+                    let Some(text) = self.text_for(from, slot, "apf:strSplit") else {
+                        self.keep_cell(slot);
+                        continue;
+                    };
                     let mut has_piece = false;
                     for piece in separator.split(&text) {
                         self.slots.0[slot].set_text(&text[piece.range()]);
@@ -108,6 +115,7 @@ impl<'m> Run<'m> {
                     if has_piece {
                         return Ok(());
                     }
+                    self.keep_cell(slot);
                 }
                 Step::Optional { end, ref slots, ref kept } => {
                     self.is_matched[end] = false;
@@ -123,6 +131,19 @@ impl<'m> Run<'m> {
             }
         }
         self.write_template(sink)
+    }
+
+    /// For a slot that has no value for want of a cell. Inside an `OPTIONAL`, it gets that of the column with its name.
+    fn keep_cell(&mut self, slot: usize) {
+        let mut kept = self.mapping.steps.iter().flat_map(|step| match step {
+            Step::Optional { kept, .. } => &kept[..],
+            _ => &[],
+        });
+        if let Some(&(from, _)) =
+            kept.find(|(_, to)| *to == slot).filter(|_| self.slots.0[slot].fault.is_none())
+        {
+            self.slots.copy(from, slot);
+        }
     }
 
     /// The text in the slot `from`. If there is none, `slot` is left without a value.

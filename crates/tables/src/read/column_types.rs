@@ -41,7 +41,10 @@ impl Notes {
     pub fn of(file: &FileMetaData) -> Result<Self, String> {
         let note = |key: &str| file.key_value_metadata()?.iter().find(|it| it.key == key)?.value.as_deref();
         let arrow = note(parquet::arrow::ARROW_SCHEMA_META_KEY).map(|text| BASE64_STANDARD.decode(text));
-        let pandas = note("pandas").map(serde_json::from_str);
+        // Only fastparquet writes it without Arrow's. Python spells a missing number as no other JSON does.
+        let pandas = note("pandas")
+            .filter(|_| arrow.is_none())
+            .map(|text| serde_json::from_str(&text.replace("NaN", "null")));
         Ok(Self {
             arrow: arrow.transpose().map_err(|error| format!("Arrow's note: {error}"))?,
             pandas: pandas.transpose().map_err(|error| format!("pandas' note: {error}"))?.unwrap_or_default(),

@@ -14,14 +14,17 @@ use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
 };
+use parquet::basic::Encoding;
 use parquet::file::FOOTER_SIZE;
-use parquet::file::metadata::FooterTail;
+use parquet::file::metadata::{ColumnChunkMetaData, FooterTail};
 
 use super::column_types::{Meaning, Notes};
 use super::{Header, Mapper, PART_BYTES, Part, Rows, cells};
 use crate::{Mapping, seal};
 
 const PART_ROWS_MAX: usize = 4096;
+/// For lists, and for texts that share their starts, no size in the file tells how much a stretch of rows takes.
+const UNEVEN_ROWS_MAX: usize = 16;
 /// What a column's dictionary and one page take, as most writers cut them. Only the page itself tells its size.
 const COLUMN_BYTES: usize = 2 << 20;
 /// What a decoded value takes with its levels, however well it was encoded.
@@ -120,8 +123,16 @@ impl Reader {
         let mask = ProjectionMask::roots(leaves, columns.slots.iter().map(|&(_, column)| column));
 
         let (mut memory_bytes, mut row_bytes, mut all_rows) = (0, 1, 0);
+        let mut rows_max = PART_ROWS_MAX;
         for group in plain.metadata().row_groups() {
             let read = group.columns().iter().enumerate().filter(|(leaf, _)| mask.leaf_included(*leaf));
+            let is_uneven = |chunk: &ColumnChunkMetaData| {
+                chunk.num_values().saturating_sub(group.num_rows()) > (PART_BYTES / VALUE_BYTES) as i64
+                    || chunk.encodings().any(|encoding| encoding == Encoding::DELTA_BYTE_ARRAY)
+            };
+            if read.clone().any(|(_, chunk)| is_uneven(chunk)) {
+                rows_max = UNEVEN_ROWS_MAX;
+            }
             let sizes =
                 Vec::from_iter(read.clone().map(|(_, chunk)| chunk.uncompressed_size().max(0) as usize));
             let decoded =
@@ -145,7 +156,7 @@ impl Reader {
         let open = |metadata, mask| {
             ParquetRecordBatchReaderBuilder::new_with_metadata(file.try_clone().map_err(damaged)?, metadata)
                 .with_projection(mask)
-                .with_batch_size((PART_BYTES / row_bytes).clamp(1, PART_ROWS_MAX))
+                .with_batch_size((PART_BYTES / row_bytes).clamp(1, rows_max))
                 .build()
                 .map_err(damaged)
         };
