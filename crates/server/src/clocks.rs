@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::{Instant, timeout};
 
-pub const ASK_INTERVAL: Duration = Duration::from_secs(10);
+const ASK_INTERVAL: Duration = Duration::from_secs(10);
 /// Requests whose tokens expire wait this long in each interval, while a voter is frozen.
 const ANSWER_TIME_MAX: Duration = Duration::from_millis(250);
 /// Clocks that differ by no more than this agree.
@@ -56,16 +56,18 @@ impl Clocks {
 
     /// The median of the voters' clocks, or this node's own until most of them have answered once.
     pub async fn agreed(&self, node: &Node) -> SystemTime {
-        self.read(node).await.median.map_or_else(|| node.env().clock.now(), Reading::now)
+        self.read(node, ASK_INTERVAL).await.median.map_or_else(|| node.env().clock.now(), Reading::now)
     }
 
+    /// The last time on which most voters agreed. Until they have, each call asks them.
     pub async fn consensus(&self, node: &Node) -> Option<Reading> {
-        self.read(node).await.consensus
+        let interval = self.0.lock().await.consensus.map_or(Duration::ZERO, |_| ASK_INTERVAL);
+        self.read(node, interval).await.consensus
     }
 
-    async fn read(&self, node: &Node) -> MutexGuard<'_, Readings> {
+    async fn read(&self, node: &Node, interval: Duration) -> MutexGuard<'_, Readings> {
         let (mut readings, env) = (self.0.lock().await, node.env());
-        if readings.asked_at.is_none_or(|at| at.elapsed() >= ASK_INTERVAL) {
+        if readings.asked_at.is_none_or(|at| at.elapsed() >= interval) {
             let ask = async |voter: &Member| {
                 let time = timeout(ANSWER_TIME_MAX, env.net.call(voter.id, AskTime)).await.ok()?.ok()?;
                 Some(Reading(time, Instant::now()))

@@ -231,6 +231,9 @@ impl Session {
         // Every poll takes the token's lock, so each connection has a token of its own.
         let draining = self.server.draining.child_token();
         if let Some(outcome) = draining.run_until_cancelled(connection.as_mut()).await {
+            if let Some((audit, status)) = self.server.audit.as_ref().zip(exchanges.refusal()) {
+                audit.note_unparsed(self.connection.address(), status);
+            }
             return outcome;
         }
         connection.as_mut().graceful_shutdown();

@@ -27,6 +27,8 @@ enum Phase {
     Answering,
     /// hyper has the whole answer, and may not have written all of it.
     Flushing,
+    /// hyper has refused a head, and the connection ends.
+    Refused(StatusCode),
 }
 
 /// How far one connection is with its requests.
@@ -43,6 +45,10 @@ impl Exchanges {
         let exchanges = self.clone();
         // An `async` block would hold `response` twice.
         response.map_ok(|response| response.map(|body| TrackedBody { body, exchanges }))
+    }
+
+    pub fn refusal(&self) -> Option<StatusCode> {
+        if let Phase::Refused(status) = *self.0.lock() { Some(status) } else { None }
     }
 
     pub fn watch<S>(&self, stream: S) -> Explaining<S> {
@@ -90,8 +96,8 @@ pub struct Explaining<S> {
     unsent: Bytes,
 }
 
-/// The whole response to send in place of `head`, if that is one of hyper's refusals.
-fn explain(head: &[u8]) -> Option<Bytes> {
+/// The status and the whole response to send in place of `head`, if that is one of hyper's refusals.
+fn explain(head: &[u8]) -> Option<(StatusCode, Bytes)> {
     let status = head.strip_prefix(b"HTTP/1.")?.get(2..5).and_then(|it| StatusCode::from_bytes(it).ok())?;
     let detail = match status {
         StatusCode::BAD_REQUEST => "the request line or a header is not valid HTTP/1.1",
@@ -107,7 +113,7 @@ fn explain(head: &[u8]) -> Option<Bytes> {
          Connection: close\r\nContent-Length: {}\r\n\r\n{body}",
         body.len()
     );
-    Some(response.into())
+    Some((status, response.into()))
 }
 
 impl<S: AsyncWrite + Unpin> AsyncWrite for Explaining<S> {
@@ -122,8 +128,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Explaining<S> {
     ) -> Poll<io::Result<usize>> {
         if let [head] = slices
             && *self.exchanges.0.lock() == Phase::BetweenRequests
-            && let Some(response) = explain(head)
+            && let Some((status, response)) = explain(head)
         {
+            *self.exchanges.0.lock() = Phase::Refused(status);
             self.unsent = response;
             return Poll::Ready(Ok(head.len()));
         }

@@ -57,6 +57,15 @@ fn a_write_whose_client_hangs_up_has_a_record_with_its_graphs_amid_a_flood() {
 }
 
 #[test]
+fn a_request_that_cannot_be_parsed_is_recorded() {
+    let cluster = audited(1);
+    let mut socket = TcpStream::connect(cluster.url(1).trim_start_matches("http://")).unwrap();
+    socket.write_all(b"GET /sparql HTTP/1.1\r\nno header\r\n\r\n").unwrap();
+    assert!(std::io::read_to_string(socket).unwrap().starts_with("HTTP/1.1 400"));
+    hexad_tests::wait_until("it is listed", || records(&cluster, &[]).iter().any(|it| it["status"] == 400));
+}
+
+#[test]
 fn loads_and_backups_have_their_commits() {
     let cluster = audited(3);
     for triples in [1, 12_000] {

@@ -32,6 +32,11 @@ fn shift(folder: &Path, name: &str, seconds: i64) {
     std::fs::rename(folder.join("next"), folder.join(name)).unwrap();
 }
 
+fn with_shifted_clocks(nodes: usize, shifts: &Path) -> Cluster {
+    let library = preloadable(shifts, SHIFTED_CLOCK);
+    audited_with(Cluster::builder().nodes(nodes).env("LD_PRELOAD", library).env("SHIFTS", shifts))
+}
+
 fn own_files(cluster: &Cluster, node: u32) -> Vec<PathBuf> {
     let paths = std::fs::read_dir(folder(cluster, node)).unwrap().map(|entry| entry.unwrap().path());
     let mut files = Vec::from_iter(paths.filter(|path| path.extension().is_some_and(|it| it == "jsonl")));
@@ -42,9 +47,7 @@ fn own_files(cluster: &Cluster, node: u32) -> Vec<PathBuf> {
 #[test]
 fn no_date_removes_a_record_before_its_time() {
     let shifts = tempfile::tempdir().unwrap();
-    let library = preloadable(shifts.path(), SHIFTED_CLOCK);
-    let cluster =
-        audited_with(Cluster::builder().nodes(1).env("LD_PRELOAD", library).env("SHIFTS", shifts.path()));
+    let cluster = with_shifted_clocks(1, shifts.path());
     // Even the only clock, and across a restart.
     for (number, days) in [1, 400, 800].into_iter().enumerate() {
         read(&cluster, 1, number);
@@ -63,15 +66,28 @@ fn no_date_removes_a_record_before_its_time() {
 #[test]
 fn a_node_whose_clock_is_wrong_dates_its_records_by_the_voters() {
     let shifts = tempfile::tempdir().unwrap();
-    let library = preloadable(shifts.path(), SHIFTED_CLOCK);
-    let cluster =
-        audited_with(Cluster::builder().nodes(3).env("LD_PRELOAD", library).env("SHIFTS", shifts.path()));
+    let cluster = with_shifted_clocks(3, shifts.path());
     shift(shifts.path(), &cluster.pid(2).unwrap().to_string(), -400 * DAY);
     // On a busy machine the voters may have yet to answer.
     wait_until("a read is listed as recent", || {
         read(&cluster, 2, 0);
         !list(&cluster, &["--since=1h", "--graph=urn:read:0"]).records.is_empty()
     });
+}
+
+#[test]
+fn a_start_with_an_early_date_hides_no_record_from_a_list_of_recent_ones() {
+    let shifts = tempfile::tempdir().unwrap();
+    let cluster = with_shifted_clocks(1, shifts.path());
+    std::thread::sleep(std::time::Duration::from_millis(1500));
+    read(&cluster, 1, 0);
+    let since = records(&cluster, &["--graph=urn:read:0"])[0]["time"].as_str().unwrap().to_owned();
+    for days in [-400, 0] {
+        cluster.down();
+        shift(shifts.path(), "all", days * DAY);
+        cluster.up();
+    }
+    assert_eq!(records(&cluster, &["--graph=urn:read:0", "--since", &since]).len(), 1);
 }
 
 const SLOW_SYNCS: &str = r#"

@@ -185,7 +185,11 @@ impl Copies {
             None => self.measure(Series::Own).await?.into_iter().rev().take(2).collect(),
         };
         let mut outcome = Ok(());
-        for keeper in keepers(&layout.placement, me, layout.placement.member(me)) {
+        let mut keepers = keepers(&layout.placement, me, layout.placement.member(me));
+        // A silent one would hold each sending up for seconds.
+        keepers.sort_by_cached_key(|it| self.node.peers().is_down(it.id));
+        for keeper in keepers {
+            self.node.peers().check(keeper.id);
             outcome = async {
                 for (&file, &len) in &lengths {
                     let at = sent.filter(|it| it.file == file).map_or(0, |it| it.len);

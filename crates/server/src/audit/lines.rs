@@ -7,6 +7,7 @@ use std::io::Write;
 
 use hexad_model::{NodeId, Result};
 use hexad_runtime::File;
+use humantime_serde::re::humantime;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -94,6 +95,12 @@ pub fn is_unnumbered(line: &[u8]) -> bool {
     line.starts_with(b"{\"time\":") && line.ends_with(b"}\n") && !has(NUMBER_FIELD) && !has(CHECK_FIELD)
 }
 
+/// In microseconds. Every line begins with it.
+fn time_of(line: &[u8]) -> Option<u64> {
+    let text = str::from_utf8(line.split(|&byte| byte == b'"').nth(3)?).ok()?;
+    humantime::parse_rfc3339(text).ok().map(super::micros)
+}
+
 /// The next piece from the offset `at`, in a file of `len` bytes. It ends with a line, if it has the end of any.
 pub fn read_piece(file: &File, at: u64, len: u64) -> Result<Vec<u8>> {
     let mut text = vec![0; PIECE_BYTES.min(len - at) as usize];
@@ -103,8 +110,10 @@ pub fn read_piece(file: &File, at: u64, len: u64) -> Result<Vec<u8>> {
 }
 
 impl Predecessor {
-    /// What cannot be read counts as torn, so a bad sector does not keep the next file from being begun.
-    pub fn read(file: &File, name: FileName) -> Result<Self> {
+    /// Also gives the latest time in the file. What cannot be read counts as torn, so a bad sector does not keep the next
+    /// file from being begun.
+    pub fn read(file: &File, name: FileName) -> Result<(Self, u64)> {
+        let mut latest = name;
         let (mut end, mut at, len) = (Self { file: name, lines: 0, is_torn: false }, 0, file.len()?);
         while at < len {
             let Ok(piece) = read_piece(file, at, len) else {
@@ -114,12 +123,17 @@ impl Predecessor {
             for line in split(&piece) {
                 match number_of(line, name) {
                     Some(number) => (end.lines, end.is_torn) = (number + 1, false),
-                    None => end.is_torn |= !is_unnumbered(line),
+                    None if is_unnumbered(line) => {}
+                    None => {
+                        end.is_torn = true;
+                        continue;
+                    }
                 }
+                latest = latest.max(time_of(line).unwrap_or(0));
             }
             at += piece.len() as u64;
         }
-        Ok(end)
+        Ok((end, latest))
     }
 }
 

@@ -58,13 +58,14 @@ use self::refusals::Refusals;
 pub use self::survey::{AuditGap, AuditSurvey};
 use crate::access::Client;
 use crate::answer::COMMIT;
-use crate::clocks::{self, Clocks};
+use crate::clocks::Clocks;
 use crate::connections::Connection;
 use crate::{Problem, Server, workbench};
 
 /// How long a node that stops waits for its disk, and then for a second zone.
 const STOP_TIME_MAX: Duration = Duration::from_secs(5);
 const LAST_COPY_TIME_MAX: Duration = Duration::from_secs(1);
+const CLOCK_CHECK_GAP: Duration = Duration::from_secs(1);
 /// The end of the year 9999, after which a time has no text.
 const MICROS_MAX: u64 = 253_402_300_799_999_999;
 /// About what a line takes beside its user, route and graphs.
@@ -359,6 +360,24 @@ impl Audit {
         }
     }
 
+    /// For a request that was refused because its head could not be parsed.
+    pub fn note_unparsed(&self, address: &Arc<str>, status: StatusCode) {
+        let (user, address, any) = (address.clone(), address.clone(), || "*".to_owned());
+        let status = status.as_u16();
+        let record = AuditRecord {
+            node: self.node,
+            user,
+            address,
+            method: any(),
+            route: any(),
+            status,
+            ..Default::default()
+        };
+        if self.refusals.admit(&record, false, self.files.has_room()) {
+            self.files.add(record);
+        }
+    }
+
     /// Fails if the client has used up its allowance. An administrator must always get through to a route of the `role` that
     /// is only its own. With a token it has no allowance at all, since it could as well fill the disk with data.
     pub fn check_allowance(&self, client: &Client, role: Role) -> Result<()> {
@@ -378,7 +397,7 @@ async fn follow_voters(node: Arc<Node>, clocks: Arc<Clocks>, files: Arc<Files>) 
     loop {
         let agreed = clocks.consensus(&node).await;
         *files.agreed.lock() = agreed;
-        sleep(clocks::ASK_INTERVAL / 4).await;
+        sleep(CLOCK_CHECK_GAP).await;
     }
 }
 

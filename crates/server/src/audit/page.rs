@@ -117,10 +117,11 @@ impl AuditPage {
         let (mut page, mut pieces) = (Self { begins, ..Self::default() }, 0);
         for (position, &name) in all.iter().enumerate().filter(|(_, name)| **name >= after.0) {
             // The next file was begun after the last record of this one.
-            if all
-                .get(position + 1)
-                .is_some_and(|&next| next < kept.start || text_of_micros(next) < filter.since)
-            {
+            // What was in time for the first page stays so.
+            let is_past = |&next: &FileName| {
+                (after == (0, 0) && next < kept.start) || text_of_micros(next) < filter.since
+            };
+            if all.get(position + 1).is_some_and(is_past) {
                 continue;
             }
             let Ok((len, file)) = disk.open(series.path_of(name)).and_then(|file| Ok((file.len()?, file)))

@@ -43,6 +43,8 @@ pub struct Writer {
     keep: Duration,
     current: Option<Current>,
     tidied_at: Option<Instant>,
+    /// No file's name is later, and no line's time. A list passes over a file by the name of the next.
+    latest: u64,
 }
 
 struct Current {
@@ -85,7 +87,7 @@ impl Current {
 impl Writer {
     pub fn new(env: &Env, keep: Duration) -> Self {
         let (disk, random) = (env.disk.clone(), env.random.fork());
-        Self { disk, node: env.node, random, keep, current: None, tidied_at: None }
+        Self { disk, node: env.node, random, keep, current: None, tidied_at: None, latest: 0 }
     }
 
     pub fn write(&mut self, files: &Files, lines: &[u8], time: SystemTime, now: Instant) -> Result<()> {
@@ -106,6 +108,7 @@ impl Writer {
         }
         let current = self.current.as_mut().expect("it has been opened");
         if !lines.is_empty() || !current.opening.is_empty() || current.is_dirty {
+            self.latest = self.latest.max(micros(time));
             current.append(lines)?;
             files.tip.send_replace(Some(current.tip));
         }
@@ -142,17 +145,19 @@ impl Writer {
         for &name in Series::Own.list(&self.disk)?.iter().rev() {
             let file = self.disk.open(Series::Own.path_of(name))?;
             let len = file.len()?;
+            self.latest = self.latest.max(name);
             if len > 0 {
                 // A killed process may have left lines that only the operating system has.
                 file.sync()?;
-                follows = Some(Predecessor::read(&file, name)?);
+                let (end, latest) = Predecessor::read(&file, name)?;
+                (follows, self.latest) = (Some(end), self.latest.max(latest));
             }
             newest.get_or_insert((file, Tip { file: name, len, lines: follows.map_or(0, |it| it.lines) }));
             if follows.is_some() {
                 break;
             }
         }
-        let (file, tip) = match (self.create(newest.as_ref().map(|(_, tip)| tip.file), time), newest) {
+        let (file, tip) = match (self.create(time), newest) {
             (Ok(created), newest) => {
                 newest.inspect(|(file, tip)| give_room_back(file, *tip));
                 created
@@ -165,24 +170,25 @@ impl Writer {
     }
 
     fn go_on_in_new_file(&mut self, time: SystemTime) -> Result<()> {
+        let (file, tip) = self.create(time)?;
         let last = self.current.as_ref().expect("it has been opened");
-        let (file, tip) = self.create(Some(last.tip.file), time)?;
         give_room_back(&last.file, last.tip);
         let follows = Predecessor { file: last.tip.file, lines: last.tip.lines, is_torn: false };
         self.begin(file, tip, Some(follows), time);
         Ok(())
     }
 
-    fn create(&self, last: Option<FileName>, time: SystemTime) -> Result<(File, Tip)> {
-        let name = match last {
-            Some(last) if last >= micros(time) => last + 1 + self.random.below(NAME_STEP_MAX),
-            _ => micros(time),
+    fn create(&mut self, time: SystemTime) -> Result<(File, Tip)> {
+        let name: FileName = match micros(time) {
+            now if now > self.latest => now,
+            _ => self.latest + 1 + self.random.below(NAME_STEP_MAX),
         };
         let file = self.disk.create(Series::Own.path_of(name))?;
         if let Err(error) = file.allocate(2 * FILE_BYTES).and_then(|()| self.disk.sync_dir(AUDIT_FOLDER)) {
             self.disk.remove(Series::Own.path_of(name))?;
             return Err(error);
         }
+        self.latest = name;
         Ok((file, Tip { file: name, len: 0, lines: 0 }))
     }
 
