@@ -717,3 +717,7 @@ The case now expects all graphs, and the list for another graph has one record m
 
 The two tests of `crates/node/tests/replicas/extras.rs` that need extras send light traffic, which [no longer brings any](bugs/LM4-extras-come-and-go.md). They now set `extra_replicas_from_waits_ms` to 0. Their traffic, faults and limits are unchanged.
 The model of the leader's review now treats what the nodes say as having lasted for a day, since a review no longer acts on one reading. Its cases and expectations are unchanged, and `passing.rs` beside it tests the times.
+
+## A keyed write by a JWT without the role
+
+`a_jwt_gives_exactly_the_rights_of_its_claims` expected a 403 for a reader's JWT that repeats an applied keyed write. That was [a bug](bugs/CN2-jwts.md). It now expects a 401 there, and still a 403 for a write without a key.

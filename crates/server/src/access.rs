@@ -46,6 +46,8 @@ pub struct Client {
     /// The hash of its token, which unlike the name is never given to anybody else. All JWTs of a subject have one.
     pub token_sha256: Option<String>,
     role: Option<Role>,
+    /// What it gets if its role is too low.
+    refusal: StatusCode,
     /// The graphs to which its role applies.
     pub graphs: GraphRights,
     /// Whether it has no token, and is a web page from another origin.
@@ -132,6 +134,7 @@ impl Client {
                 arrived,
                 held_up: arrived.elapsed(),
                 role,
+                refusal: StatusCode::UNAUTHORIZED,
                 graphs: GraphRights::all(),
                 token_sha256: None,
                 is_foreign_page,
@@ -202,6 +205,7 @@ impl Client {
             arrived,
             held_up: arrived.elapsed(),
             role: higher.find(may_anyway).or(Some(role)),
+            refusal: status_for_lack_of_rights(&token, head),
             graphs,
             token_sha256: Some(sha256),
             may_be_rebound: false,
@@ -256,9 +260,7 @@ impl Client {
 
     pub fn require(&self, role: Role) -> Result<(), Problem> {
         if self.role < Some(role) {
-            let status =
-                if self.token_sha256.is_some() { StatusCode::FORBIDDEN } else { StatusCode::UNAUTHORIZED };
-            return Err(Problem::new(status, format!("this needs a token with the {role} role")));
+            return Err(Problem::new(self.refusal, format!("this needs a token with the {role} role")));
         }
         // A page's own GET carries no `Origin`, and an administrator's GET shows more than the data.
         if self.may_be_rebound && role == Role::Admin {
@@ -289,6 +291,15 @@ pub async fn beside_check<T>(
     try_join(Box::pin(client.finish_check(server, head, check)), work.map(Ok)).await?.1
 }
 
+/// A 403 would say that no sending with the request's key is ever applied. But another JWT of the same subject may have the right.
+fn status_for_lack_of_rights(token: &str, head: &Parts) -> StatusCode {
+    if oidc::is_jwt(token) && idempotency::has_key(head) {
+        StatusCode::UNAUTHORIZED
+    } else {
+        StatusCode::FORBIDDEN
+    }
+}
+
 fn stored_bearer(server: &Server, layout: &Layout, sha256: &str) -> Option<Subject> {
     tokens::find(layout, sha256).filter(|found| !server.node.is_withdrawn(&found.token))
 }
@@ -303,7 +314,12 @@ async fn bearer_of(
     match &server.node.access_policy(layout).oidc {
         Some(provider) if oidc::is_jwt(token) => {
             let deadline = server.deadline(arrived, Parameters::of_url(head)?.take_timeout()?);
-            Box::pin(server.jwts.verify(provider, token, sha256, deadline)).await.map(Some)
+            match Box::pin(server.jwts.verify(provider, token, sha256, deadline)).await {
+                Err(problem) if problem.status == StatusCode::FORBIDDEN => {
+                    Err(Problem::new(status_for_lack_of_rights(token, head), problem.detail))
+                }
+                outcome => outcome.map(Some),
+            }
         }
         _ => Ok(stored_bearer(server, layout, sha256)),
     }

@@ -146,6 +146,7 @@ fn a_jwt_gives_exactly_the_rights_of_its_claims() {
         (json!({ "hexad_role": "staff" }), 403, 0),
         (json!({ "iss": "https://example.org" }), 401, 0),
         (json!({ "iss": null }), 401, 0),
+        (json!({ "iss": [provider.issuer, "https://example.org"] }), 401, 0),
         (json!({ "aud": "wiki" }), 401, 0),
         (json!({ "aud": null }), 401, 0),
         (json!({ "sub": "" }), 401, 0),
@@ -156,7 +157,12 @@ fn a_jwt_gives_exactly_the_rights_of_its_claims() {
         let reply = ask(&cluster, &provider.jwt(&key, changes.clone()));
         assert_eq!((reply.status, reply.rows().len()), (status, rows), "{changes}: {}", reply.text());
     }
-    assert_eq!(insert(&provider.jwt(&key, json!({ "hexad_role": "read" })), 1, "urn:lab:1").status, 403);
+    for role in ["read", "staff"] {
+        let demoted = provider.jwt(&key, json!({ "hexad_role": role }));
+        assert_eq!(with(&demoted, cluster.update_request(1, "CLEAR GRAPH <urn:lab:1>")).send().status, 403);
+        // A 403 is final, and this write has been applied.
+        assert_eq!(insert(&demoted, 1, "urn:lab:1").status, 401);
+    }
     // Its header is `{"alg":"none"}`.
     let unsigned = format!("eyJhbGciOiJub25lIn0.{}.", jwt.split('.').nth(1).unwrap());
     let signed_by = |key: &Key| provider.jwt(key, json!({}));
@@ -178,6 +184,17 @@ fn a_jwt_gives_exactly_the_rights_of_its_claims() {
     .unwrap();
     assert_eq!(ask(&cluster, &jwt).status, 401);
     ask(&cluster, &provider.jwt(&key, json!({ "aud": "other", "realm": { "roles": ["read"] } }))).ok();
+}
+
+#[test]
+fn a_jwt_that_names_no_key_may_be_of_any() {
+    let provider = Provider::start();
+    let [first, second, stranger] =
+        [(); 3].map(|()| Key { header: Header::new(Algorithm::ES256), ..Key::new("", Algorithm::ES256) });
+    provider.list(&[&first, &second]);
+    let (cluster, _) = provider.trusting_cluster("1h");
+    let status = |key| ask(&cluster, &provider.jwt(key, json!({}))).status;
+    assert_eq!([&first, &second, &stranger].map(status), [200, 200, 401]);
 }
 
 #[test]

@@ -19,6 +19,8 @@ pub fn subject(provider: &OidcProvider, claims: &Value) -> Result<Subject, Probl
     let is_name =
         |name: &&str| (1..=SUBJECT_BYTES_MAX).contains(&name.len()) && !name.contains(char::is_control);
     let subject = claims["sub"].as_str().filter(is_name).ok_or_else(|| invalid("its `sub` is no name"))?;
+    // The library takes a list too.
+    claims["iss"].as_str().ok_or_else(|| invalid("its `iss` must be one string"))?;
     let since_1970 = claims["exp"].as_f64().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
     let expires_at = since_1970.and_then(|it| SystemTime::UNIX_EPOCH.checked_add(it));
     let expires_at = Some(expires_at.ok_or_else(|| invalid("its `exp` is no time"))?);

@@ -141,8 +141,6 @@ impl KeySet {
         if let Some(subject) = self.verified.get(sha256) {
             return Ok(subject);
         }
-        let key = self.keys.iter().find(|key| key.suits(signer));
-        let key = key.ok_or_else(|| invalid("the provider does not list its key; log in again"))?;
         let OidcProvider { issuer, audience, .. } = &self.provider;
         let mut validation = Validation::new(signer.algorithm);
         validation.set_required_spec_claims(&["iss", "aud", "sub", "exp"]);
@@ -150,10 +148,15 @@ impl KeySet {
         validation.set_audience(&[audience]);
         (validation.validate_exp, validation.validate_nbf, validation.leeway) =
             (false, true, CLOCK_SKEW_SECONDS);
-        let decoded = match &key.for_es512 {
+        let decode = |key: &Key| match &key.for_es512 {
             Some(key) => es512::decode(jwt, key, &validation),
             None => jsonwebtoken::decode(jwt, &key.public, &validation),
         };
+        // Without a `kid`, it may be of any key of its kind. Its claims are looked at only once its signature has passed.
+        let tries = self.keys.iter().filter(|key| key.suits(signer)).map(decode);
+        let best = tries
+            .min_by_key(|it| it.as_ref().err().map(|error| *error.kind() == ErrorKind::InvalidSignature));
+        let decoded = best.ok_or_else(|| invalid("the provider does not list its key; log in again"))?;
         let decoded = decoded.map_err(|error| match error.kind() {
             ErrorKind::InvalidIssuer => invalid(format_args!("its issuer must be {issuer}")),
             ErrorKind::InvalidAudience => invalid(format_args!("its audience must be {audience}")),
