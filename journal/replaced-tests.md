@@ -721,3 +721,8 @@ The model of the leader's review now treats what the nodes say as having lasted 
 ## A keyed write by a JWT without the role
 
 `a_jwt_gives_exactly_the_rights_of_its_claims` expected a 403 for a reader's JWT that repeats an applied keyed write. That was [a bug](bugs/CN2-jwts.md). It now expects a 401 there, and still a 403 for a write without a key.
+
+## The simulation of the audit
+
+It is new, and was changed twice while its seeds were swept. It first forbade any certain gap after passing faults, and now allows one on a node whose disk has failed or stalled; every answer must still be listed once.
+And seed 24 gave the clients no more than the 50 answers that a run must have, so a run now goes on with further faults until it has them. The limit is the same.

@@ -116,6 +116,8 @@ pub enum Record {
     KeepTurn(LoadId),
     /// Commits nothing, and is answered with [`Outcome::KeysAfter`]. See [`Log::used_keys`](crate::Log::used_keys).
     ReadKeysAfter(Commit),
+    /// Sets [`Layout::is_protected`](hexad_model::Layout::is_protected).
+    Protect,
 }
 
 /// What the wrappers of a write tell the sequencer.
@@ -272,7 +274,7 @@ impl Record {
             // It has the format of the record within.
             Self::Warranted(..) => Format::FIRST,
             Self::WithIdle(..) | Self::InTurn(..) | Self::KeepTurn(_) => Format::V17,
-            Self::ReadKeysAfter(_) => Format::V18,
+            Self::ReadKeysAfter(_) | Self::Protect => Format::V18,
             Self::Write(_)
             | Self::BoundedWrite(..)
             | Self::WriteBeside(..)
@@ -460,6 +462,7 @@ impl Record {
                 Self::Purge(PurgeStep::Erase { ids, .. }) => size_of_val(&**ids),
                 Self::ListGraphs { graphs, .. } => size_of_val(&**graphs),
                 Self::Purge(_) | Self::WithdrawReuses(_) | Self::KeepTurn(_) | Self::ReadKeysAfter(_) => 0,
+                Self::Protect => 0,
                 Self::Timeline(_) | Self::ReadNotes | Self::Withdraw | Self::WithdrawSendings(_) => 0,
                 Self::SetAccess(_) | Self::LookUpKey { .. } | Self::Upgrade { .. } => 0,
                 // It grows only with the cluster, and to refuse it would be to refuse a repair.

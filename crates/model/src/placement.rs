@@ -274,6 +274,9 @@ pub struct Layout {
     pub purge: Purge,
     #[serde(default, skip_serializing_if = "Revoked::is_empty")]
     pub revoked: Arc<Revoked>,
+    /// Whether data that needed a token has been restored into it while it asked for none. Its backups then still say so.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_protected: bool,
 }
 
 impl Layout {
@@ -294,6 +297,7 @@ impl Layout {
             prefixes: Arc::default(),
             purge: Purge::default(),
             revoked: Arc::default(),
+            is_protected: false,
         }
     }
 

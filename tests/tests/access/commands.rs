@@ -84,6 +84,42 @@ fn a_restore_does_not_publish_what_needed_a_token() {
 }
 
 #[test]
+fn data_that_needed_a_token_stays_protected_through_a_cluster_without_tokens() {
+    let (builder, admin) = locked();
+    let source = builder.nodes(1).start();
+    let place = |name: &str| source.dir().join(name).display().to_string();
+    said(source.hexad(&["update", INSERT, "--token", &admin]), 0);
+    create(&source, &admin, "pipeline", "read");
+    said(source.hexad(&["backup", "--files", &place("first"), "--token", &admin]), 0);
+
+    let successor = Cluster::start(1);
+    let advice = said(successor.hexad(&["restore", &place("first")]), 0);
+    successor.down();
+    successor.up();
+    let (builder, admin) = locked();
+    let public = builder.nodes(1).set("http.anonymous_role", "'read'").start();
+    for (name, flags) in [("first", &["--files"][..]), ("second", &["--files"]), ("third", &[])] {
+        said(successor.hexad(&[&["backup", &place(name)], flags].concat()), 0);
+        assert!(
+            said(public.hexad(&["restore", &place(name), "--token", &admin]), 1).contains("--allow-public")
+        );
+    }
+
+    let later = |flags: &[&str]| {
+        said(public.hexad(&[&["restore", &place("first"), "--token", &admin], flags].concat()), 0)
+    };
+    assert!(later(&["--no-data"]).contains("has no tokens"));
+    let advised = advice.split_once("restore with ").unwrap().1.split_once('.').unwrap().0;
+    later(&Vec::from_iter(advised.split(' ')));
+    assert!(crate::revocations::run(&public, &["token", "list", "--token", &admin]).contains("pipeline"));
+
+    let published = Cluster::start(1);
+    said(published.hexad(&["restore", &place("first"), "--allow-public"]), 0);
+    said(published.hexad(&["backup", &place("fourth")]), 0);
+    said(public.hexad(&["restore", &place("fourth"), "--token", &admin]), 0);
+}
+
+#[test]
 fn undoing_a_recovery_revives_no_token_unasked() {
     let (builder, admin) = locked();
     let cluster = builder.nodes(1).start();

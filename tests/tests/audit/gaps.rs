@@ -48,9 +48,12 @@ fn damage_without_a_copy_fails_the_list_of_its_time_and_of_no_later_one() {
 #[test]
 fn a_file_that_is_gone_fails_the_list() {
     let cluster = audited(1);
-    let before = hexad_tests::contents(&folder(&cluster, 1));
+    let starts = || std::fs::read(folder(&cluster, 1).join("starts")).ok();
+    wait_until("the voter knows of the start", || starts().is_some());
     cluster.down();
+    let (before, known) = (hexad_tests::contents(&folder(&cluster, 1)), starts());
     cluster.up();
+    wait_until("the voter knows of the next", || starts() != known);
     read(&cluster, 1, 0);
     cluster.down();
     let is_new_file = |path: &&std::path::PathBuf| !before.contains_key(*path) && path.extension().is_some();

@@ -334,6 +334,7 @@ impl Layouts {
             && layout.hubs == saved.hubs
             && layout.tokens == saved.tokens
             && layout.revoked == saved.revoked
+            && layout.is_protected == saved.is_protected
             && layout.access == saved.access
             && layout.prefixes == saved.prefixes
             && layout.timeline == saved.timeline

@@ -293,6 +293,7 @@ fn append_layout(disk: &Disk, restart: &Restart) -> Result<()> {
         prefixes,
         purge,
         revoked,
+        is_protected,
     } = Layout::clone(layout);
     let change = LayoutChange::new(&state.layout, version)
         .with_placement(old, &placement)
@@ -307,6 +308,7 @@ fn append_layout(disk: &Disk, restart: &Restart) -> Result<()> {
         .with_format(format)
         .with_bands(bands)
         .with_revoked(revoked.ids())
+        .protecting(is_protected)
         .with_loads(loads);
     let names = state.layout.tokens.keys().chain(tokens.keys());
     let change = names.fold(change, |change, name| change.with_token(name, tokens.get(name).cloned()));

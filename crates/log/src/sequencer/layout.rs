@@ -153,6 +153,11 @@ impl Sequencer {
         Ok(draft.committed())
     }
 
+    pub(super) fn protect(&self, draft: &mut Draft) -> Verdict {
+        draft.effect.layout = Some(LayoutChange::new(&self.state.layout, draft.commit).protecting(true));
+        Ok(draft.committed())
+    }
+
     pub(super) fn set_prefix(&mut self, name: &str, iri: Option<&str>, draft: &mut Draft) -> Verdict {
         let layout = &self.state.layout;
         let mut prefixes = Prefixes::clone(&layout.prefixes);

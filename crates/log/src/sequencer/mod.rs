@@ -262,6 +262,7 @@ impl Sequencer {
             }
             Record::SetBands(bands) => self.set_bands(bands, &mut draft),
             Record::SetPrefix { name, iri } => self.set_prefix(name, iri.as_deref(), &mut draft),
+            Record::Protect => self.protect(&mut draft),
             Record::Revoke(revoked) => self.revoke(revoked.ids(), &mut draft),
             Record::SetAccess(policy) => self.set_access(policy, &mut draft),
             &Record::LookUpKey { key, sent_after } if record.renews_key() => {

@@ -49,6 +49,9 @@ pub(crate) struct LayoutChange {
     /// Set if some go. To name those would keep what a purge erases.
     #[serde(default, skip_serializing_if = "is_default")]
     all_hubs: Option<Arc<Hubs>>,
+    /// Nothing takes that back.
+    #[serde(default, skip_serializing_if = "is_default")]
+    protects: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +92,7 @@ impl LayoutChange {
             revoked: Vec::new(),
             first_number: None,
             all_hubs: None,
+            protects: false,
         }
     }
 
@@ -119,6 +123,10 @@ impl LayoutChange {
 
     pub fn with_revoked(self, ids: &[TokenId]) -> Self {
         Self { revoked: ids.to_vec(), ..self }
+    }
+
+    pub fn protecting(self, protects: bool) -> Self {
+        Self { protects, ..self }
     }
 
     pub fn with_access(self, access: Option<Arc<AccessPolicy>>) -> Self {
@@ -169,6 +177,7 @@ impl LayoutChange {
         assert_eq!(from.version, self.from_version, "a change applies to the layout that it was made from");
         let mut layout = Layout { version: self.version, loads: self.loads.clone(), ..from.clone() };
         layout.awaits_second_zone = self.awaits_second_zone;
+        layout.is_protected |= self.protects;
         layout.retired.clone_from(&self.retired);
         layout.hubs = self.all_hubs.clone().unwrap_or(layout.hubs);
         for &(object, hub) in &self.hubs {

@@ -79,11 +79,29 @@ impl Call for AddRevoked {
     type Reply = ();
 
     async fn answer(self, node: &Node) -> Result<()> {
-        match node.log().append(Record::Revoke(self.0), Instant::now() + Self::TIMEOUT).await? {
-            Outcome::Committed { .. } | Outcome::Repeated { .. } => Ok(()),
-            Outcome::Refused(reason) => Err(Error::Invalid(reason)),
-            other => Err(Error::Internal(format!("the log answered a revocation with {other:?}"))),
-        }
+        restrict(node, Record::Revoke(self.0), Self::TIMEOUT).await
+    }
+}
+
+/// Has the cluster remember that its data needed a token.
+#[derive(Serialize, Deserialize)]
+pub struct Protect;
+
+impl Call for Protect {
+    const PATH: &'static str = "/load/backup/protect";
+    type Reply = ();
+
+    async fn answer(self, node: &Node) -> Result<()> {
+        restrict(node, Record::Protect, Self::TIMEOUT).await
+    }
+}
+
+/// Commits a record that only takes rights away, and so does no harm if it comes late or twice.
+async fn restrict(node: &Node, record: Record, timeout: std::time::Duration) -> Result<()> {
+    match node.log().append(record, Instant::now() + timeout).await? {
+        Outcome::Committed { .. } | Outcome::Repeated { .. } => Ok(()),
+        Outcome::Refused(reason) => Err(Error::Invalid(reason)),
+        other => Err(Error::Internal(format!("the log answered a restriction with {other:?}"))),
     }
 }
 

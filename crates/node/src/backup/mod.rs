@@ -24,7 +24,7 @@ mod share;
 mod stage;
 
 pub use chunks::{MARKER, ShardBackup};
-pub use extras::{AddPrefix, AddRevoked, AddToken, CALL_NAME_HEADER, GetRevoked, GetTokens, Order};
+pub use extras::{AddPrefix, AddRevoked, AddToken, CALL_NAME_HEADER, GetRevoked, GetTokens, Order, Protect};
 pub(crate) use jobs::BackupJobs;
 pub use jobs::JobOutcome;
 pub use keys::{AddKeys, GetKeys};

@@ -26,6 +26,7 @@ pub(super) fn dropped_orders(kept: &Layout, dropped: &Layout, shared: Commit) ->
         loads: _,
         // These are carried over: see `rights`.
         revoked: _,
+        is_protected: _,
     } = dropped;
     let mut orders = Vec::new();
     orders.extend(

@@ -563,6 +563,7 @@ impl<'a> Survivors<'a> {
             // What has been ordered stays so, even if that commit is dropped. Above all, a revoked token does.
             tokens: latest.tokens.clone(),
             revoked: latest.revoked.clone(),
+            is_protected: latest.is_protected,
             access: latest.access.clone(),
             retired: latest.retired.clone(),
             timeline: latest.timeline.clone(),

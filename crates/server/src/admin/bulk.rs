@@ -14,7 +14,7 @@ use hexad_log::{LoadId, LoadRecord};
 use hexad_model::{Bucket, Commit, Error, Layout, Placement, ShardId};
 use hexad_node::backup::{
     AddKeys, AddPrefix, AddRevoked, AddToken, CALL_NAME_HEADER, GetKeys, GetLastWrite, GetRevoked, GetTokens,
-    Order, SaveShard, StageBackup,
+    Order, Protect, SaveShard, StageBackup,
 };
 use hexad_node::load::confined::{self, ConfinedClient};
 use hexad_node::load::{
@@ -71,6 +71,7 @@ pub fn routes() -> Router<Arc<Server>> {
         .route(GetKeys::PATH, post(answer::<GetKeys>))
         .route(AddKeys::PATH, post(answer::<AddKeys>))
         .route(AddRevoked::PATH, post(answer::<AddRevoked>))
+        .route(Protect::PATH, post(answer::<Protect>))
         .route(AddPrefix::PATH, post(carry_out::<AddPrefix>))
         .route(AddToken::PATH, post(carry_out::<AddToken>))
         .route(FILES_PATH, put(receive_file))

@@ -147,11 +147,11 @@ impl ReadAudit {
     async fn answer(self, server: Arc<Server>, series: Series) -> Result<Bytes> {
         let (audit, env) = (server.audit.as_ref().ok_or_else(is_off)?, server.node.env());
         let (files, is_first) = (audit.files.clone(), series == Series::Own && self.after == (0, 0));
-        let mut is_failing = files.is_failing();
-        if is_first && !is_failing {
+        if is_first && !files.is_failing() {
             audit.refusals.flush(&files);
-            is_failing = !matches!(timeout(FLUSH_TIME_MAX, files.flush()).await, Ok(Ok(())));
+            let _ = timeout(FLUSH_TIME_MAX, files.flush()).await;
         }
+        let is_failing = files.is_failing();
         let (now, tip) = (micros(files.now()), *files.tip.borrow());
         let kept = now.saturating_sub(audit.keep.as_micros() as u64)..now;
         let node = if let Series::CopiesOf(node) = series { node } else { env.node };

@@ -19,6 +19,7 @@ use crate::arrival::SentAfter;
 use crate::{Listener, Server, Settings, guard, routes};
 
 const NODES: NodeId = 6;
+const ANSWERS_MIN: usize = 50;
 const SECOND: Duration = Duration::from_secs(1);
 
 struct Run<'a> {
@@ -203,7 +204,8 @@ impl Run<'_> {
         let mut losses = Vec::new();
         let mut failed_disks = Vec::new();
         let break_things = async {
-            for _ in 0..3 {
+            // Faults can keep the clients from most answers, and then the run goes on.
+            for _ in (0..20).take_while(|&round| round < 3 || self.answers.borrow().len() <= ANSWERS_MIN) {
                 for _ in 0..4 {
                     failed_disks.extend(self.passing_fault().await);
                 }
@@ -230,7 +232,7 @@ impl Run<'_> {
         let ((records, gaps), answers) = (self.list().await, self.answers.take());
         let mut counts = BTreeMap::<&str, usize>::new();
         records.iter().flat_map(|it| &it.graphs).for_each(|graph| *counts.entry(graph).or_default() += 1);
-        assert!(answers.len() > 50 && counts.values().all(|&count| count == 1), "{counts:?}");
+        assert!(answers.len() > ANSWERS_MIN && counts.values().all(|&count| count == 1), "{counts:?}");
         for (graph, answer) in answers.iter().filter(|(graph, _)| !counts.contains_key(graph.as_str())) {
             let was_new = losses
                 .iter()

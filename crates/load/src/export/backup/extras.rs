@@ -16,6 +16,8 @@ pub struct Extras {
     pub revoked: Revoked,
     pub prefixes: OwnPrefixes,
     pub keys: Option<SavedKeys>,
+    /// What `--at` calls their backup, if its place may get later ones.
+    pub label: Option<String>,
 }
 
 /// How they differ from those of a new cluster.
@@ -33,11 +35,12 @@ impl Extras {
 
     /// None of the cluster's own is replaced.
     pub fn restore(self, cluster: &Cluster, quiet: bool) -> Result<()> {
+        let at = self.label.map(|label| format!(" --at {label}")).unwrap_or_default();
         let report = |what: String, outcome: Result<(), String>| match outcome {
             Ok(()) if quiet => {}
             Ok(()) => println!("Restored the {what}."),
             Err(reason) => eprintln!(
-                "warning: the {what} was left out: {reason}. To add it later, restore with --no-data."
+                "warning: the {what} was left out: {reason}. To add it later, restore with --no-data{at}."
             ),
         };
         if let Some(Err(error)) = self.keys.map(|keys| keys.restore(cluster)) {

@@ -22,8 +22,8 @@ use std::process::ExitCode;
 use std::sync::{Arc, OnceLock};
 
 use hexad_formats::{DUMP_BEGINS, DUMP_CONTINUES, dump_ends, dump_of_backup};
-use hexad_model::{Commit, Error, Result};
-use hexad_node::backup::Place;
+use hexad_model::{Commit, Error, Format, Result};
+use hexad_node::backup::{Place, Protect};
 use hexad_node::load::{Audience, GetAudience, QuadsAfter};
 use oxrdfio::RdfFormat;
 use parking_lot::Mutex;
@@ -117,7 +117,7 @@ pub async fn backup(connection: Connection, args: BackupArgs) -> Result<()> {
 
 fn write_backup(cluster: &Cluster, options: &ExportOptions, claim: Claim<'_>) -> Result<Manifest> {
     let parts = Mutex::new(Vec::new());
-    let needs_token = cluster.ask_anyone(&GetAudience)? == Audience::TokenHolders;
+    let needs_token = needs_token(cluster)?;
     let own_mark = dump_of_backup(rand::random());
     let put_part = |mut bytes: Vec<u8>| {
         let mut parts = parts.lock();
@@ -245,7 +245,14 @@ fn restore_quads(
 async fn read_extras(args: &RestoreArgs) -> Result<Extras> {
     let place = Place::find(&args.place).await?;
     Ok(match Catalog::find(&place).await? {
-        Some(catalog) => catalog.choose(args.at.as_deref()).await?.1,
+        Some(catalog) => {
+            let (manifest, extras) = catalog.choose(args.at.as_deref()).await?;
+            if extras.tokens.is_empty() {
+                let lack = format!("the backup of commit {} has no tokens", manifest.commit);
+                eprintln!("warning: {}.", catalog.with_choices(&lack));
+            }
+            extras
+        }
         None => read_manifest(&place, args.at.as_deref()).await?.extras(),
     })
 }
@@ -260,7 +267,22 @@ fn check_target(cluster: &Cluster, args: &RestoreArgs, needs_token: bool) -> Res
                 .into(),
         ));
     }
+    if needs_token && !args.allow_public && !self::needs_token(cluster)? {
+        let what =
+            "restoring data that needed a token into a cluster without tokens, unless with --allow-public,";
+        cluster.layout().format.require(Format::V18, what)?;
+        cluster.ask_anyone(&Protect)?;
+    }
     Ok(empty_at)
+}
+
+/// Whether the cluster's data may be made public only by the operator's word. A stay on loopback does not change that.
+fn needs_token(cluster: &Cluster) -> Result<bool> {
+    Ok(match cluster.ask_anyone(&GetAudience)? {
+        Audience::TokenHolders => true,
+        Audience::ThisMachine => cluster.fetch_layout(Commit::MAX)?.is_protected,
+        Audience::Anybody => false,
+    })
 }
 
 fn is_public(cluster: &Cluster) -> Result<bool> {

@@ -100,6 +100,7 @@ impl Catalog<'_> {
             revoked,
             prefixes: manifest.prefixes.clone(),
             keys: manifest.keys.clone(),
+            label: Some(self.label(entry)),
         };
         Ok((manifest, extras))
     }
@@ -136,8 +137,12 @@ impl Catalog<'_> {
     }
 
     fn choose_another(&self, problem: &str) -> Error {
+        Error::Invalid(self.with_choices(problem))
+    }
+
+    pub fn with_choices(&self, problem: &str) -> String {
         let labels = Vec::from_iter(self.entries.iter().map(|entry| self.label(entry))).join(", ");
-        Error::Invalid(format!("{problem}. Choose one of the commits [{labels}] with --at"))
+        format!("{problem}. Choose one of the commits [{labels}] with --at")
     }
 
     /// What `--at` calls it. Before format 16, histories could share a commit's number.

@@ -7,7 +7,6 @@ use futures::future::try_join_all;
 use hexad_log::LoadOutcome;
 use hexad_model::{CommitNumber, Error, HubState, NodeId, Placement, Result, Shard, ShardId};
 use hexad_node::backup::{GetLastWrite, GetRevoked, GetTokens, Place, PlaceAddress, SaveShard, ShardBackup};
-use hexad_node::load::{Audience, GetAudience};
 use indicatif::ProgressBar;
 
 use super::choice::revoked_in_any;
@@ -112,7 +111,7 @@ fn save_at(
     let tokens = cluster.ask_anyone(&GetTokens)?.0;
     let revoked = cluster.ask_anyone(&GetRevoked)?;
     let keys = SavedKeys::fetch(cluster, commit);
-    let needs_token = cluster.ask_anyone(&GetAudience)? == Audience::TokenHolders;
+    let needs_token = crate::export::backup::needs_token(cluster)?;
 
     let address = PlaceAddress::from_env(&place.name)?;
     let mut unsaved = choose_replicas(&layout.placement, earlier);
