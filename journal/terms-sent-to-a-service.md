@@ -76,3 +76,5 @@ the other end is an IRI, which the path gives in no steps anyway, or a triple pa
 At Oxigraph 0.5 with 270,000 triples, `?p :w ?n; :up* ?z` for two rows took 170 MB. With the values sent, that pattern takes 6 kB. 23 patterns, each joined with 2 or 3 rows and with 1,499, gave the rows that Oxigraph gives for the whole query; six of them have these paths. Jena and Virtuoso were not tried with them.
 
 **Still sent no values:** a variable that an expression reads, and patterns with `MINUS`, `EXISTS`, `VALUES` or a subquery. The standard would often allow it. For the first, the operator would have to be told to send only IRIs.
+
+**Since then,** real stores have answered some of these forms wrongly, and [they are no longer sent values](forms-sent-to-a-service.md).

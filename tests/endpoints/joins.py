@@ -38,7 +38,7 @@ def spelled(term: dict[str, str]) -> str:
 
 def select(hexad: str, pattern: str) -> list[Row] | str:
     """The solutions, or why there are none. Virtuoso never answers some patterns."""
-    form = urllib.parse.urlencode({"query": f"SELECT * {{ {pattern} }}", "timeout": "20s"}).encode()
+    form = urllib.parse.urlencode({"query": f"SELECT * {{ {pattern} }}", "timeout": "20"}).encode()
     request = urllib.request.Request(hexad, form, {"Accept": "application/sparql-results+json"})
     try:
         answer = json.load(urllib.request.build_opener(DIRECT).open(request))

@@ -715,7 +715,7 @@ fn a_typed_literal_is_never_sent_as_a_binding() {
         cluster.query(1, &format!("SELECT * {{ {values} SERVICE <{web}/> {{ ?t ?n ?label }} }}")).ok();
         let sent = received.try_recv().unwrap();
         assert!(sent.contains(r#"(0 "a"@en)"#) && !sent.contains("^^"), "{sent}");
-        assert!(filter.map_or(!sent.contains("FILTER"), |filter| sent.contains(filter)), "{sent}");
+        assert!(filter.map_or(!sent.contains("STR("), |filter| sent.contains(filter)), "{sent}");
     }
 }
 

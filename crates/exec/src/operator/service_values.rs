@@ -308,6 +308,9 @@ impl<'a> Values<'a> {
             true => Narrowing { lines: vec![numbers.clone()], ..Narrowing::default() },
             false => self.bindings(&bound, &numbers, line_number),
         };
+        // For such a literal in the place of a subject, Virtuoso can give every solution, with the variable unbound.
+        let apart = bound.iter().filter(|&&key| column(key).any(|it| it.needs_own_block));
+        narrowing.filters.extend(apart.map(|key| format!("FILTER(isLiteral(?{})) ", key.name)));
         narrowing.filters.extend(filtered.iter().filter_map(|key| self.text_filter(key, &numbers)));
         narrowing
     }

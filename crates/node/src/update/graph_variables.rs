@@ -7,13 +7,16 @@ use hexad_model::{Error, Result, TermParts};
 use hexad_sparql::operands;
 use rustc_hash::FxHashSet;
 use spargebra::algebra::{Expression, Function, GraphPattern};
-use spargebra::term::{GroundTerm, NamedNode, NamedNodePattern, TriplePattern, Variable};
+use spargebra::term::{GroundTerm, NamedNode, NamedNodePattern, Variable};
 
 use super::sources::{has_graph, parts_of};
 use super::view::View;
 
 /// More are not listed. An update that has filled all of these itself is not told of any further ones.
 const NAMES_MAX: usize = 10_000;
+
+/// How many groups may have a `GRAPH ?g` for one variable. Each costs a walk through the clause, and perhaps a query.
+const GROUPS_MAX: usize = 256;
 
 /// What `GRAPH ?g` has not found.
 pub(super) enum Unfound {
@@ -28,33 +31,35 @@ pub(super) async fn unfound(
     clause: &GraphPattern,
     variable: &Variable,
 ) -> Result<Vec<Unfound>> {
-    let mut search = Search { variable, contexts: Vec::new() };
+    let mut search = Search { variable, contexts: Vec::new(), groups: 0 };
     search.visit(clause, None, &mut Vec::new());
+    let unchecked =
+        |why| Ok(vec![Unfound::Other(format!("the graphs of GRAPH {variable} cannot be checked ({why})"))]);
+    if search.groups > GROUPS_MAX {
+        return unchecked(format!("over {GROUPS_MAX} groups have it"));
+    }
     let (view, mut names) = (view.probing(), Vec::new());
     for context in &search.contexts {
-        let probe = probe(context, variable);
-        let solutions = match view.select(&probe, std::slice::from_ref(variable), true, Some(NAMES_MAX)).await
+        let earlier = names.len();
+        for probe in [named_in_vain(context, variable), none_passes(context, variable)].into_iter().flatten()
         {
-            Err(Error::Invalid(why) | Error::OverBudget(why)) => {
-                return Ok(vec![Unfound::Other(format!(
-                    "the graphs of GRAPH {variable} cannot be checked ({why})"
-                ))]);
+            let solutions =
+                match view.select(&probe, std::slice::from_ref(variable), true, Some(NAMES_MAX)).await {
+                    Err(Error::Invalid(why) | Error::OverBudget(why)) => return unchecked(why),
+                    solutions => solutions?,
+                };
+            for value in
+                solutions.batches().iter().flat_map(|batch| (0..batch.rows).flat_map(|row| batch.row(row)))
+            {
+                match value.map(|term| term.parts()) {
+                    Some(TermParts::Iri(iri)) => names.push(NamedNode::new_unchecked(iri)),
+                    _ => return Ok(vec![Unfound::Other(format!("GRAPH {variable} finds no graph"))]),
+                }
             }
-            solutions => solutions?,
-        };
-        let (earlier, mut is_any_other) = (names.len(), false);
-        for value in
-            solutions.batches().iter().flat_map(|batch| (0..batch.rows).flat_map(|row| batch.row(row)))
-        {
-            match value.map(|term| term.parts()) {
-                Some(TermParts::Iri(iri)) => names.push(NamedNode::new_unchecked(iri)),
-                Some(_) => is_any_other = true,
-                None => {}
+            // The request may have an excuse for a graph that it names.
+            if names.len() > earlier {
+                break;
             }
-        }
-        // If the conditions name graphs, those say more than that none has passed.
-        if is_any_other || solutions.rows() > 0 && names.len() == earlier {
-            return Ok(vec![Unfound::Other(format!("GRAPH {variable} finds no graph"))]);
         }
     }
     names.sort_unstable();
@@ -107,6 +112,7 @@ struct Search<'a> {
     variable: &'a Variable,
     /// For each `GRAPH ?g`, the parts that decide `?g` there.
     contexts: Vec<Vec<Part<'a>>>,
+    groups: usize,
 }
 
 impl<'a> Search<'a> {
@@ -121,12 +127,13 @@ impl<'a> Search<'a> {
 
     /// Notes the context of each `GRAPH ?g` in a group. The `around` parts hold wherever that is evaluated.
     fn visit(&mut self, group: &'a GraphPattern, graph: Graph<'a>, around: &mut Vec<Part<'a>>) {
-        if !self.is_in(group) {
+        if self.groups > GROUPS_MAX || !self.is_in(group) {
             return;
         }
         let (start, mut nested) = (around.len(), Vec::new());
         self.flatten(group, graph, around, &mut nested);
         if around[start..].iter().any(|part| matches!(part, Part::Read(_))) {
+            self.groups += 1;
             let context = self.deciding(around);
             if !self.contexts.contains(&context) {
                 self.contexts.push(context);
@@ -245,9 +252,48 @@ impl<'a> Search<'a> {
 
 type Nested<'a> = (&'a GraphPattern, Graph<'a>, Option<&'a Expression>);
 
-/// The solutions of the `context` for which `GRAPH ?g` finds no graph. They leave `?g` unbound if only conditions decide it.
-fn probe(context: &[Part<'_>], variable: &Variable) -> GraphPattern {
-    use {Expression as E, GraphPattern as P};
+/// The values that the `context` gives to `?g`, or tests it to be equal to, and that name no graph. `None` if it has none.
+fn named_in_vain(context: &[Part<'_>], variable: &Variable) -> Option<GraphPattern> {
+    let (mut pattern, mut conditions) = without_graph(context, variable);
+    if !gives_values(context, variable) {
+        let listed = conditions.iter().flat_map(|it| compared_with(variable, it));
+        let bindings = Vec::from_iter(listed.map(|iri| vec![Some(GroundTerm::from(iri))]));
+        if bindings.is_empty() {
+            return None;
+        }
+        let values = GraphPattern::Values { variables: vec![variable.clone()], bindings };
+        pattern = GraphPattern::Join { left: pattern.into(), right: values.into() };
+    }
+    conditions.push(Expression::Bound(variable.clone()));
+    Some(GraphPattern::Minus { left: filtered(pattern, conditions).into(), right: graphs(variable).into() })
+}
+
+/// The solutions of the `context` for which no graph passes the conditions on `?g`. `None` if it gives values to `?g`.
+fn none_passes(context: &[Part<'_>], variable: &Variable) -> Option<GraphPattern> {
+    use Expression as E;
+    if gives_values(context, variable) {
+        return None;
+    }
+    let (pattern, mut conditions) = without_graph(context, variable);
+    // If graphs are compared in pairs, as by `STR(?g) > STR(?h)`, the last one rightly has no partner.
+    let is_graph = |name: &Variable| {
+        context
+            .iter()
+            .any(|it| matches!(it, Part::Joined(_, Some(NamedNodePattern::Variable(it))) if it == name))
+    };
+    conditions.retain(|it| {
+        !(matches!(it, E::Less(..) | E::Greater(..)) && variables_of(it).into_iter().any(is_graph))
+    });
+    Some(filtered(pattern, vec![E::Not(E::Exists(filtered(graphs(variable), conditions).into()).into())]))
+}
+
+fn gives_values(context: &[Part<'_>], variable: &Variable) -> bool {
+    context.iter().any(|part| part.binds().contains(&variable))
+}
+
+/// The `context` as a pattern, and apart from that its conditions on `?g`.
+fn without_graph(context: &[Part<'_>], variable: &Variable) -> (GraphPattern, Vec<Expression>) {
+    use GraphPattern as P;
     let inside = |pattern: &P, graph: Graph<'_>| match graph {
         Some(name) => Box::new(P::Graph { name: name.clone(), inner: pattern.clone().into() }),
         None => Box::new(pattern.clone()),
@@ -272,27 +318,12 @@ fn probe(context: &[Part<'_>], variable: &Variable) -> GraphPattern {
             Part::Read(_) => *left,
         };
     }
-    // Of several graphs that a condition lists, any may be the missing one.
-    let listed =
-        on_graph.iter().flat_map(|it| compared_with(variable, it)).map(|iri| Some(GroundTerm::from(iri)));
-    let bindings = Vec::from_iter(listed.chain([None]).map(|it| vec![it]));
-    if bindings.len() > 1 {
-        pattern = P::Join {
-            left: pattern.into(),
-            right: P::Values { variables: vec![variable.clone()], bindings }.into(),
-        };
-    }
-    let is_unbound = || E::Not(E::Bound(variable.clone()).into());
-    others.extend(on_graph.iter().map(|it| E::Or(is_unbound().into(), it.clone().into())));
+    (filtered(pattern, others), on_graph)
+}
 
-    // No query can spell these names.
-    let [subject, predicate, object] =
-        ["any-subject", "any-predicate", "any-object"].map(Variable::new_unchecked);
-    let triple =
-        TriplePattern { subject: subject.into(), predicate: predicate.into(), object: object.into() };
-    let graphs = P::Graph { name: variable.clone().into(), inner: P::Bgp { patterns: vec![triple] }.into() };
-    others.push(E::Not(E::Exists(filtered(graphs, on_graph).into()).into()));
-    filtered(pattern, others)
+/// The name of each graph that has a triple, or else of each graph of `USING NAMED`.
+fn graphs(variable: &Variable) -> GraphPattern {
+    GraphPattern::Graph { name: variable.clone().into(), inner: Box::default() }
 }
 
 fn filtered(pattern: GraphPattern, conditions: Vec<Expression>) -> GraphPattern {

@@ -155,11 +155,10 @@ impl Losses {
         self.second_rule_applies |= !clause.variables.is_empty();
         let using_named = using.and_then(|it| it.named.as_deref());
         let mut named = clause.named.clone();
-        let is_visible = |graph: &GraphName| match graph {
-            GraphName::NamedNode(iri) => using_named.is_none_or(|it| it.contains(iri)),
-            graph => !graph.is_default_graph() && using_named.is_none(),
+        let has_named_graph = match using_named {
+            Some(listed) => !listed.is_empty(),
+            None => self.store.iter().any(|quad| !quad.graph_name.is_default_graph()),
         };
-        let has_named_graph = self.store.iter().any(|quad| is_visible(&quad.graph_name.into_owned()));
         for variable in clause.variables.iter().filter(|&it| !written.contains(&&it.clone().into())) {
             named.extend(using_named.into_iter().flatten().cloned());
             let text = pattern.to_string();
