@@ -58,6 +58,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Fewer stages and fewer rows](fewer-stages.md): pushing patterns, top-k and ranges down, and cutting long scans
 - [Where a query's time goes](query-profile.md), [waiting for memory](waiting-for-memory.md), and [writing answers](result-writers.md)
 - [The parser](parser.md), [subqueries inside `EXISTS`](exists.md), [values and expressions](expressions.md), [regular expressions](regular-expressions.md), [SERVICE](federation.md), [stored prefixes and other ordinary input](stored-prefixes.md)
+- [The caches' shares](shares-of-the-cache.md) of their pool
 - [Reasoning](reasoning.md) by rewriting a query, and [SHACL](shacl.md) by compiling shapes to queries
 - [The audit of reads](audit.md), [how its records are kept](audit-kept-like-data.md), [the schema](schema.md) and [names in a search](names.md)
 - [Search by words](search.md), and [filters on text](text-filters.md)

@@ -708,6 +708,15 @@ Somebody who did not change it has read it, and found that honest. The new scrip
 About one case in 20,000 still rests above the limit. So the test now runs 2,000 cases from the seed 1, which was the first one tried. Its limit and its skews are unchanged, but it no longer meets new cases.
 Somebody who did not change it has read it. Each run now tries forty times the cases against the same limit, and the system was mended for both failures. But fixing the seed hides the rare cases that still fail, so the limit is no guarantee.
 
+## The graphs of the axioms
+
+Three tests of reasoning asserted the short answer that was [the bug](bugs/KN31-axioms-in-a-graph-that-nobody-chose.md), for a request that named no graph of axioms, a graph without any, or a hidden one.
+Two now assert the refusal and its words, and the first names a graph that has axioms. `choice.rs` has the refusals and the warning that they had. The random ones name the default graph, since a second graph may have axioms, and the test of the audit stores an axiom in the graph that it names.
+
+## The budget of the derived structures
+
+`structures_keep_to_their_budget_and_the_most_useful_stay` took the budget to be half of the pool. It now asks [the table](shares-of-the-cache.md), and its node has 52 MiB in place of 28, so that two structures still fit.
+
 ## The graphs of a plan in the audit
 
 `each_route_that_gives_data_leaves_a_record_with_its_graphs` expected the record of an `explain` to have only the graph that its query names. That was [the bug](bugs/AC14-audit-goes-by-status.md), since a plan's estimates count every graph.

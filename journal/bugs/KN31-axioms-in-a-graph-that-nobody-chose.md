@@ -21,4 +21,4 @@ An update that nobody chose for counts the axioms' predicates in all readable gr
 **Cost.** One small query whenever a node reads the axioms again, for each set of rights. The outcome is kept with the ontology, since the same writes outdate both, so a query by cached axioms still runs ahead.
 Programs that sent `infer` without `axioms` to a store with axioms in a named graph now get a 400, until the operator sets `http.axiom_graphs`.
 
-**Tests.** The four of `tests/tests/reasoning/choice.rs`, which all fail with 14e1b461. Three older tests asserted the short answer, and now assert the refusal.
+**Tests.** The four of `tests/tests/reasoning/choice.rs`, which all fail with 14e1b461. Three older tests asserted the short answer, and [were replaced](../replaced-tests.md#the-graphs-of-the-axioms).

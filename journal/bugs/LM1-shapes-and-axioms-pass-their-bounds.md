@@ -17,3 +17,4 @@ The server and the node each had a reader for several queries on one snapshot. T
 **Costs.** A schema may wait for others. Ontologies under 256 KiB are still read by each request that lacks them, since under a stream of `PUT`s each query has another snapshot, and turns would allow only about a hundred a second.
 
 **Tests.** `tests/tests/memory/shapes.rs` and `ontologies.rs` have the cases, and watch the node's CPU after a timeout and after its client has left. `semantic_fuzz.rs` sends seeded random shapes, ontologies, schemas and calls of `/mcp` to a node of 128 MiB.
+All eight fail with 14e1b461. Their measure includes the program's mapped code, which is 60 MiB in a build for development, and with that the seed 99 reached 153 MiB. Without the code, the seeds from 90 to 250 reached at most 95 MiB, and those of the shapes up to 330 at most 60.
