@@ -22,7 +22,7 @@
 - **An error over HTTP if nothing was checked.** The W3C's tests expect `sh:conforms true` there, so the report stays the standard's, with its warning.
 - The first list of names failed one of the W3C's 98 tests, whose data has a draft's `sh:nodeShape`. That name is now known.
 
-**Cost.** A validation that conforms takes one more query. Shapes that relied on a relative IRI, an unknown `sh:` name or an unmapped key now get a 400 that names it.
+**Cost.** A validation that conforms takes one more query. With 3 million triples on a busy machine, `scripts/trust-costs` took 0.29 to 0.45 s before and 0.28 to 0.56 s now, in three turns, so only a large difference would have shown. Shapes that relied on a relative IRI, an unknown `sh:` name or an unmapped key now get a 400 that names it.
 
 **Tests.** `tests/tests/validation.rs` has each row, and runs the recipe as the manual prints it. `no_stored_predicate_keeps_a_large_store_from_being_sampled` is in `tests/tests/discovery.rs`. They fail with 14e1b461.
 The new compiler passes the W3C's 98 tests, and agrees with pySHACL on 300 random cases.
