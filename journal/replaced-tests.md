@@ -721,6 +721,7 @@ Two now assert the refusal and its words, and the first names a graph that has a
 
 `each_route_that_gives_data_leaves_a_record_with_its_graphs` expected the record of an `explain` to have only the graph that its query names. That was [the bug](bugs/AC14-audit-goes-by-status.md), since a plan's estimates count every graph.
 The case now expects all graphs, and the list for another graph has one record more. Both are still exact.
+Somebody who did not change it has read it, and found it as strict, except that no plain `DESCRIBE` was left. `a_description_that_is_not_explained_has_only_its_graph` now has that.
 
 ## Extras without an overload
 

@@ -66,6 +66,13 @@ fn a_request_that_cannot_be_parsed_is_recorded() {
 }
 
 #[test]
+fn a_description_that_is_not_explained_has_only_its_graph() {
+    let cluster = audited(1);
+    cluster.query(1, "DESCRIBE <urn:a>").ok();
+    assert_eq!(records(&cluster, &["--query=DESCRIBE <urn:a>"])[0]["graphs"], json!(["default"]));
+}
+
+#[test]
 fn loads_and_backups_have_their_commits() {
     let cluster = audited(3);
     for triples in [1, 12_000] {

@@ -41,8 +41,10 @@ fn damage_without_a_copy_fails_the_list_of_its_time_and_of_no_later_one() {
     assert_eq!(reads(&cluster).len(), 60);
 
     // A file that has lost its end while it was not the newest.
-    std::fs::write(&file, &whole).unwrap();
-    assert_lacks(&cluster, &[], "lacks records of node 1");
+    for rest in [&whole[..], b""] {
+        std::fs::write(&file, rest).unwrap();
+        assert_lacks(&cluster, &[], "lacks records of node 1");
+    }
 }
 
 #[test]

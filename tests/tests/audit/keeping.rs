@@ -90,6 +90,27 @@ fn a_start_with_an_early_date_hides_no_record_from_a_list_of_recent_ones() {
     assert_eq!(records(&cluster, &["--graph=urn:read:0", "--since", &since]).len(), 1);
 }
 
+#[test]
+fn files_that_were_named_by_a_late_date_hide_no_gap() {
+    let shifts = tempfile::tempdir().unwrap();
+    let cluster = with_shifted_clocks(3, shifts.path());
+    for days in [400, 0] {
+        cluster.down();
+        shift(shifts.path(), "all", days * DAY);
+        cluster.up();
+    }
+    read(&cluster, 2, 0);
+    wait_until("it is copied", || is_copied(&cluster, 2));
+    cluster.kill(2);
+    std::fs::remove_dir_all(cluster.data_dir(2)).unwrap();
+    cluster.up_with(&["--replaces-lost-disk"]);
+    let remarks = list(&cluster, &[]).remarks;
+    assert!(
+        remarks.lines().any(|it| it.contains("may lack records of node 2") && it.contains("until now")),
+        "{remarks}"
+    );
+}
+
 const SLOW_SYNCS: &str = r#"
 #define _GNU_SOURCE
 #include <stdio.h>
@@ -204,6 +225,43 @@ fn copies_make_up_for_damage_and_for_one_lost_disk_after_another() {
     }
     run(&cluster, &["cluster", "retire", "3"]);
     check();
+}
+
+/// The node that has the copy of this file of `node`, and that copy.
+fn copy_of(cluster: &Cluster, node: u32, file: &Path) -> (u32, PathBuf) {
+    let copy_at =
+        |id| (id, folder(cluster, id).join(format!("copies/{node}")).join(file.file_name().unwrap()));
+    cluster.ids().into_iter().map(copy_at).find(|(_, path)| path.exists()).unwrap()
+}
+
+#[test]
+fn a_file_and_its_copy_that_are_damaged_in_different_places_mend_each_other() {
+    let cluster = audited(3);
+    (0..100).for_each(|number| read(&cluster, 2, number));
+    wait_until("they are copied", || is_copied(&cluster, 2));
+    let file = first_file(&cluster, 2);
+    let (whole, (_, copy)) = (std::fs::read(&file).unwrap(), copy_of(&cluster, 2, &file));
+    crate::gaps::damage(&file, 4096, &[0; 4096]);
+    crate::gaps::damage(&copy, 12_288, &[b'\n'; 4096]);
+    let is_whole = |path: &PathBuf| std::fs::read(path).unwrap().starts_with(&whole);
+    wait_until("both are mended", || is_whole(&file) && is_whole(&copy));
+    read(&cluster, 2, 100);
+    assert_eq!(reads(&cluster), Vec::from_iter(0..=100));
+}
+
+#[test]
+fn a_node_and_its_keeper_that_are_retired_together_hand_the_records_over() {
+    let cluster = audited(6);
+    let zone_of = |node| cluster.status()[node as usize - 1].zone.clone();
+    wait_until("they are copied", || (2..=6).all(|node| is_copied(&cluster, node)));
+    let mut pairs = (2..=6).map(|node| (node, copy_of(&cluster, node, &first_file(&cluster, node)).0));
+    // The commands go through node 1.
+    let (node, keeper) =
+        pairs.find(|&(node, keeper)| keeper != 1 && zone_of(node) != zone_of(keeper)).unwrap();
+    (0..10).for_each(|number| read(&cluster, node, number));
+    run(&cluster, &["cluster", "retire", &node.to_string(), &keeper.to_string()]);
+    cluster.kill_all(&[node, keeper]);
+    assert_eq!(reads(&cluster), Vec::from_iter(0..10));
 }
 
 #[test]

@@ -15,6 +15,8 @@ use reqwest::Method;
 use super::{CALL_TIMEOUT, Endpoint, checked};
 
 const NODES_AT_ONCE: usize = 32;
+/// A longer text is posted.
+const URL_TEXT_BYTES_MAX: usize = 2 << 10;
 
 #[derive(clap::Args)]
 #[command(
@@ -89,8 +91,8 @@ impl Listing<'_> {
         let (args, client) = (self.args, &self.client);
         let url = format!("{}/admin/audit/{}", args.endpoint.base_url(), source.holder);
         let request = match &args.query {
-            Some(text) => client.post(url).form(&[("query", text)]),
-            None => client.get(url),
+            Some(text) if text.len() > URL_TEXT_BYTES_MAX => client.post(url).form(&[("query", text)]),
+            text => client.get(url).query(&[("query", text)]),
         };
         let request = request
             .query(&[

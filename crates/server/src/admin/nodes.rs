@@ -228,6 +228,9 @@ async fn retire(
     }
     let mut waits: Vec<String> = nodes.iter().filter_map(|&node| what_keeps(placement, node)).collect();
     waits.extend(placement.indispensable_zone().map(|zone| format!("zone {zone} has half of the votes\n")));
+    if let Some(audit) = &server.audit {
+        waits.extend(audit.hand_overs(&Vec::from_iter(nodes.iter().copied())).await);
+    }
     let status = if waits.is_empty() { StatusCode::NO_CONTENT } else { StatusCode::ACCEPTED };
     let outsiders = outsiders.iter().map(ToString::to_string).reduce(|a, b| format!("{a},{b}"));
     Ok((status, outsiders.map(|nodes| [(NOT_MEMBERS, nodes)]), waits.concat()).into_response())

@@ -10,10 +10,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hexad_model::{Error, Format, Member, NodeId, Placement, Result};
+use hexad_model::{Commit, Error, Format, Member, NodeId, Placement, Result};
 use hexad_node::{AUDIT_FOLDER, Node};
 use hexad_runtime::{Disk, Message, TrafficClass};
 use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -28,6 +29,7 @@ const SENDING_GAP: Duration = Duration::from_millis(200);
 const RETRY_GAP: Duration = Duration::from_secs(2);
 const REPAIR_GAP: Duration = Duration::from_secs(30);
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(5);
+const HAND_OVER_TIME: Duration = Duration::from_secs(2);
 /// A node keeps this much free for its own records.
 const FREE_BYTES_MIN: u64 = 4 * FILE_BYTES;
 
@@ -61,10 +63,24 @@ impl Message for MeasureAudit {
     type Reply = BTreeMap<FileName, u64>;
 }
 
+/// Asks a node that leaves, as of this layout, whether the nodes that stay have all its files and copies.
+#[derive(Serialize, Deserialize)]
+struct HandOverAudit(Commit);
+
+impl Message for HandOverAudit {
+    const NAME: &'static str = "server.audit-hand-over";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Bulk;
+    const SINCE: Format = Format::V18;
+    type Reply = bool;
+}
+
+fn staying(placement: &Placement) -> impl Iterator<Item = &Member> {
+    placement.members().iter().filter(|it| !placement.draining.contains(&it.id))
+}
+
 /// The nodes that may keep copies for `home`, best first. Every node finds the same order.
 fn keepers<'a>(placement: &'a Placement, node: NodeId, home: Option<&Member>) -> Vec<&'a Member> {
-    let mut others =
-        Vec::from_iter(placement.members().iter().filter(|it| home.is_none_or(|home| home.id != it.id)));
+    let mut others = Vec::from_iter(staying(placement).filter(|it| home.is_none_or(|home| home.id != it.id)));
     others.sort_by_cached_key(|it| {
         let nearness = home.map(|home| (home.zone == it.zone, home.host() == it.host()));
         (nearness, xxh3_64_with_seed(&it.id.to_le_bytes(), node.into()))
@@ -72,17 +88,21 @@ fn keepers<'a>(placement: &'a Placement, node: NodeId, home: Option<&Member>) ->
     others
 }
 
-/// The two members that should hold all the files of `node`. It is the first of them, until it is retired.
-fn homes(placement: &Placement, node: NodeId) -> impl Iterator<Item = NodeId> + use<> {
-    let first = placement.member(node).or_else(|| keepers(placement, node, None).first().copied());
+/// The two members that should hold all the files of `node`. It is the first of them, until it is being retired.
+pub fn homes(placement: &Placement, node: NodeId) -> impl Iterator<Item = NodeId> + use<> {
+    let first = staying(placement)
+        .find(|it| it.id == node)
+        .or_else(|| keepers(placement, node, None).first().copied());
     let second = keepers(placement, node, first).first().copied();
     [first, second].map(|home| home.map(|it| it.id)).into_iter().flatten()
 }
 
 pub struct Copies {
-    node: Arc<Node>,
-    files: Arc<Files>,
-    expiry: Arc<Expiry>,
+    pub node: Arc<Node>,
+    pub files: Arc<Files>,
+    pub expiry: Arc<Expiry>,
+    repair_now: Notify,
+    has_handed_over: watch::Sender<bool>,
     /// The node's own lines up to here have been given to a keeper.
     sent: tokio::sync::Mutex<Option<Tip>>,
 }
@@ -93,15 +113,19 @@ impl Copies {
             node: node.clone(),
             files: files.clone(),
             expiry: expiry.clone(),
+            repair_now: Notify::new(),
+            has_handed_over: watch::Sender::new(false),
             sent: None.into(),
         });
         let (net, keeper, measurer) = (&node.env().net, this.clone(), this.clone());
         net.handle(move |_, piece: KeepAudit| keeper.clone().keep(piece));
         net.handle(move |_, MeasureAudit(node)| measurer.clone().measure_all_of(node));
+        let leaver = this.clone();
+        net.handle(move |_, HandOverAudit(version)| leaver.clone().hand_over(version));
         this
     }
 
-    async fn on_disk<T: Send + 'static>(
+    pub async fn on_disk<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Disk) -> Result<T> + Send + 'static,
     ) -> Result<T> {
@@ -109,7 +133,7 @@ impl Copies {
         self.node.env().tasks.blocking(move || work(&disk)).await
     }
 
-    async fn call<M: Message>(&self, to: NodeId, message: M) -> Result<M::Reply> {
+    pub async fn call<M: Message>(&self, to: NodeId, message: M) -> Result<M::Reply> {
         let silent = |_| Error::Unavailable(format!("node {to} does not answer"));
         timeout(ANSWER_TIME_MAX, self.node.env().net.call(to, message)).await.map_err(silent)?
     }
@@ -134,7 +158,7 @@ impl Copies {
     }
 
     /// Beyond the tip, the node's own files may still lose what they have.
-    async fn measure(&self, series: Series) -> Result<BTreeMap<FileName, u64>> {
+    pub async fn measure(&self, series: Series) -> Result<BTreeMap<FileName, u64>> {
         let tip = *self.files.tip.borrow();
         let mut lengths = self
             .on_disk(move |disk| {
@@ -226,24 +250,48 @@ impl Copies {
     }
 
     pub async fn keep_repairing(self: Arc<Self>) {
-        let mut gap = RETRY_GAP;
+        let (mut gap, me) = (RETRY_GAP, self.node.env().node);
         loop {
-            sleep(gap).await;
-            gap = REPAIR_GAP.min(2 * gap);
-            if self.node.log().layout().format < Format::V18 {
-                gap = RETRY_GAP;
+            let _ = timeout(gap, self.repair_now.notified()).await;
+            let layout = self.node.log().layout();
+            if layout.format < Format::V18 {
                 continue;
             }
-            for series in self.on_disk(Series::all).await.unwrap_or_default() {
-                let me = self.node.env().node;
-                let node = if let Series::CopiesOf(node) = series { node } else { me };
-                for home in homes(&self.node.log().layout().placement, node).filter(|&home| home != me) {
-                    if let Err(error) = self.repair(series, node, home).await {
-                        tracing::debug!(%error, node, home, "cannot copy the audit");
-                    }
+            gap = REPAIR_GAP.min(2 * gap);
+            let Ok(all) = self.on_disk(Series::all).await else { continue };
+            let mut is_all_elsewhere = true;
+            for series in all {
+                let (node, mut outcomes) = (series.node(me), Vec::new());
+                for home in homes(&layout.placement, node).filter(|&home| home != me) {
+                    let outcome = self.repair(series, node, home).await;
+                    outcomes.push(
+                        outcome.inspect_err(
+                            |error| tracing::debug!(%error, node, home, "cannot copy the audit"),
+                        ),
+                    );
                 }
+                // One is enough, since it gives them to the other.
+                is_all_elsewhere &= outcomes.iter().any(Result::is_ok);
             }
+            let is_leaving = staying(&layout.placement).all(|it| it.id != me);
+            self.has_handed_over.send_replace(is_leaving && is_all_elsewhere);
         }
+    }
+
+    async fn hand_over(self: Arc<Self>, layout_version: Commit) -> Result<bool> {
+        let mut has_handed_over = self.has_handed_over.subscribe();
+        let hand_over = async {
+            self.node.log().layout_at_least(layout_version).await?;
+            self.repair_now.notify_one();
+            let _ = has_handed_over.wait_for(|&it| it).await;
+            self.send_new_lines().await
+        };
+        Ok(matches!(timeout(HAND_OVER_TIME, hand_over).await, Ok(Ok(()))))
+    }
+
+    /// Whether `node`, which is being retired or has been, runs and still has files that no node which stays has.
+    pub async fn is_handing_over(&self, node: NodeId) -> bool {
+        matches!(self.call(node, HandOverAudit(self.node.log().layout().version)).await, Ok(false))
     }
 
     /// A file that cannot be read does not hold the others back.

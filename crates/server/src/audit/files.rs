@@ -50,6 +50,8 @@ pub struct Files {
     pub outage: watch::Sender<Option<FileName>>,
     /// Whether the disk had no room for the next file.
     pub is_short_of_room: AtomicBool,
+    /// Set to have the next write begin a file.
+    pub wants_new_file: AtomicBool,
     pub free_bytes: AtomicU64,
 }
 
@@ -102,6 +104,7 @@ impl Files {
             tip: watch::Sender::new(None),
             outage: watch::Sender::new(None),
             is_short_of_room: AtomicBool::new(false),
+            wants_new_file: AtomicBool::new(false),
             free_bytes: AtomicU64::new(u64::MAX),
         }
     }

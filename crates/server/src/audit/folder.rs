@@ -18,6 +18,8 @@ use super::lines::FileName;
 pub const KEY_FILE: &str = "audit/key";
 pub const AGES_FILE: &str = "audit/ages";
 pub const STARTS_FILE: &str = "audit/starts";
+/// A file is [mended](super::mending) under this name.
+pub const MENDED_FILE: &str = "audit/mended.tmp";
 const COPIES_FOLDER: &str = "audit/copies";
 const HASH_BYTES: usize = 16;
 const KEY_ID_BYTES: usize = 4;
@@ -32,6 +34,11 @@ pub enum Series {
 impl Series {
     pub fn all(disk: &Disk) -> Result<Vec<Self>> {
         Ok([Self::Own].into_iter().chain(copied_nodes(disk)?.into_iter().map(Self::CopiesOf)).collect())
+    }
+
+    /// Whose files they are, at this `holder`.
+    pub fn node(self, holder: NodeId) -> NodeId {
+        if let Self::CopiesOf(node) = self { node } else { holder }
     }
 
     pub fn folder(self) -> String {

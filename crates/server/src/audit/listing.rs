@@ -154,7 +154,7 @@ impl ReadAudit {
         let is_failing = files.is_failing();
         let (now, tip) = (micros(files.now()), *files.tip.borrow());
         let kept = now.saturating_sub(audit.keep.as_micros() as u64)..now;
-        let node = if let Series::CopiesOf(node) = series { node } else { env.node };
+        let node = series.node(env.node);
         let (disk, memory) =
             (env.disk.read_only(), env.memory.reserve(Pool::Query, 6 * PIECE_BYTES as usize).await?);
         let read = move || {

@@ -7,7 +7,7 @@
 //! every request that the guard lets in has a record of its own, and only those that it turns away may be counted.
 //!
 //! Records cannot be made again, so they are kept like data. `files` and `writer` make them durable as numbered `lines`, `copies`
-//! sends those to a second zone, and `expiry` removes them without trusting a date. `refusals` and `allowance` keep a flood from
+//! sends those to a second zone, `mending` repairs them, and `expiry` removes them without trusting a date. `refusals` and `allowance` keep a flood from
 //! filling the disk. `listing` serves each `page`, and `survey` finds what the pages lack, with the help of `starts`.
 
 mod allowance;
@@ -17,6 +17,7 @@ mod files;
 mod folder;
 mod lines;
 mod listing;
+mod mending;
 mod page;
 mod refusals;
 #[cfg(test)]
@@ -33,7 +34,8 @@ use axum::extract::Request;
 use axum::http::request::Parts;
 use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Response};
-use futures::future::BoxFuture;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all};
 use hexad_model::{AllowedGraphs, Error, GraphRule, Result, Role};
 use hexad_node::{Node, Statement};
 use hexad_plan::RowOrder;
@@ -268,12 +270,19 @@ impl Audit {
         let expiry = Arc::new(Expiry::new(keep));
         let copies = Copies::new(node, &files, &expiry);
         starts::answer_peers(env);
+        mending::answer_peers(env);
+        // The first file is named by the time, so the voters are asked for theirs first. That takes a moment at most.
+        let write = check_clock(node.clone(), clocks.clone(), files.clone()).then({
+            let (files, env) = (files.clone(), env.clone());
+            move |()| files.write(env, keep)
+        });
         let _tasks = vec![
-            env.tasks.spawn(files.clone().write(env.clone(), keep)),
+            env.tasks.spawn(write),
             env.tasks.spawn(refusals.clone().record_counts(files.clone())),
             env.tasks.spawn(expiry.run(env.clone(), files.clone())),
             env.tasks.spawn(copies.clone().keep_sending()),
             env.tasks.spawn(copies.clone().keep_repairing()),
+            env.tasks.spawn(copies.clone().keep_mending()),
             env.tasks.spawn(starts::tell_voters(node.clone(), files.clone())),
             env.tasks.spawn(follow_voters(node.clone(), clocks.clone(), files.clone())),
         ];
@@ -360,6 +369,15 @@ impl Audit {
         }
     }
 
+    /// A line on each of these nodes whose folder may not be deleted yet, since it has records that no other node will keep.
+    pub async fn hand_overs(&self, retiring: &[hexad_model::NodeId]) -> Vec<String> {
+        let ask = async |&node| self.copies.is_handing_over(node).await.then_some(node);
+        let waiting = join_all(retiring.iter().map(ask)).await.into_iter().flatten();
+        let reason =
+            "is copying its audit to nodes that stay. They must be up, and have room and http.audit_keep";
+        waiting.map(|node| format!("node {node} {reason}\n")).collect()
+    }
+
     /// For a request that was refused because its head could not be parsed.
     pub fn note_unparsed(&self, address: &Arc<str>, status: StatusCode) {
         let (user, address, any) = (address.clone(), address.clone(), || "*".to_owned());
@@ -393,11 +411,15 @@ impl Audit {
     }
 }
 
+async fn check_clock(node: Arc<Node>, clocks: Arc<Clocks>, files: Arc<Files>) {
+    let agreed = clocks.consensus(&node).await;
+    *files.agreed.lock() = agreed;
+}
+
 async fn follow_voters(node: Arc<Node>, clocks: Arc<Clocks>, files: Arc<Files>) {
     loop {
-        let agreed = clocks.consensus(&node).await;
-        *files.agreed.lock() = agreed;
         sleep(CLOCK_CHECK_GAP).await;
+        check_clock(node.clone(), clocks.clone(), files.clone()).await;
     }
 }
 

@@ -55,6 +55,7 @@ pub struct FilePart {
     pub marks: Vec<(u64, Mark)>,
     /// Whether anything in it is neither a line nor the start of one.
     pub is_damaged: bool,
+    pub is_empty: bool,
 }
 
 /// Lines that follow each other, with the times of the first and the last.
@@ -129,6 +130,9 @@ impl AuditPage {
                 page.parts.insert(0, FilePart { file: name, is_damaged: true, ..FilePart::default() });
                 continue;
             };
+            if len == 0 {
+                page.parts.insert(0, FilePart { file: name, is_empty: true, ..FilePart::default() });
+            }
             let mut at = if name == after.0 { after.1 } else { 0 };
             while at < len {
                 if !page.records.is_empty() || pieces == PIECES_MAX {

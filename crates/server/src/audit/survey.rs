@@ -41,8 +41,11 @@ struct FileSurvey {
     is_damaged: bool,
     /// What later files say of its end. It has several if a node has started on an old copy of its folder.
     ends: Vec<Predecessor>,
-    /// Whether any node has it.
+    /// Whether any node has anything of it.
     is_held: bool,
+    /// Whether any node has a file of its name, if only an empty one.
+    exists: bool,
+    is_known_to_voters: bool,
 }
 
 /// They are sorted, and none touches another.
@@ -157,7 +160,7 @@ impl AuditSurvey {
             self.nodes.entry(node).or_default().state = Some(State { tip, is_failing, kept_since });
             for (started, files) in starts {
                 let known = &mut self.nodes.entry(started).or_default().files;
-                files.into_iter().for_each(|file| _ = known.entry(file).or_default());
+                files.into_iter().for_each(|file| known.entry(file).or_default().is_known_to_voters = true);
             }
         }
         let survey = self.nodes.entry(node).or_default();
@@ -181,7 +184,9 @@ impl AuditSurvey {
             part.numbered.into_iter().for_each(|it| file.numbered.add(it));
             part.unnumbered.into_iter().for_each(|it| file.unnumbered.add(it));
             file.marks.extend(part.marks);
-            (file.is_held, file.is_damaged) = (true, file.is_damaged || part.is_damaged);
+            file.exists = true;
+            file.is_held |= !part.is_empty;
+            file.is_damaged |= part.is_damaged;
         }
         records
     }
@@ -226,12 +231,23 @@ impl NodeSurvey {
             _ => None,
         }));
         let tip = self.state.as_ref().and_then(|state| state.tip);
-        // Files before the first that is held have expired, or else the list says since when it is complete. What lies beyond
-        // the tip was written while the list was being made.
+        // These were begun while the list was being made. A name alone does not show that, since a clock may have been ahead.
+        let mut beyond_tip = BTreeSet::new();
+        for (&name, file) in &self.files {
+            let is_recent =
+                |earlier| tip.is_some_and(|tip| tip.file == earlier) || beyond_tip.contains(&earlier);
+            let follows_recent = |mark: &Mark| matches!(mark.event, Event::Begin { follows: Some(end) } if is_recent(end.file));
+            if file.marks.get(&0).is_some_and(follows_recent) {
+                beyond_tip.insert(name);
+            }
+        }
+        // Files before the first that exists have expired, or else the list says since when it is complete. And a crash may
+        // leave an empty one of which nobody has heard.
         let files = Vec::from_iter(
-            (self.files.iter().skip_while(|(_, file)| !file.is_held))
+            (self.files.iter().skip_while(|(_, file)| !file.exists))
                 .filter(|(name, file)| file.is_held || !mended.contains(name))
-                .filter(|(name, _)| tip.is_none_or(|tip| **name <= tip.file)),
+                .filter(|(_, file)| file.is_held || file.is_known_to_voters || !file.ends.is_empty())
+                .filter(|(name, _)| !beyond_tip.contains(name)),
         );
         let mut found = Vec::new();
         for (position, &(&name, file)) in files.iter().enumerate() {

@@ -100,6 +100,10 @@ impl Writer {
             }
             Some(_) => {}
         }
+        if files.wants_new_file.swap(false, Relaxed) {
+            // Without room for it, the records go on in the old one.
+            let _ = self.go_on_in_new_file(time);
+        }
         let is_full = self.current.as_ref().is_some_and(|it| it.tip.len >= FILE_BYTES) && files.has_room();
         if is_full || self.tidied_at.is_none_or(|at| now - at >= tidy_gap(self.keep)) {
             self.tidied_at = Some(now);
