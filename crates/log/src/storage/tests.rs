@@ -757,6 +757,25 @@ fn entries_that_are_replaced_across_a_cold_start_are_kept() {
     }
 }
 
+#[test]
+fn a_former_voter_keeps_the_segments_whose_overruled_entries_it_cannot_read() {
+    for (term, is_unreadable) in [(2, true), (1 << 20, true), (1 << 20, false)] {
+        sim::run(0, async |world| {
+            let (store, _) = open_deposed_leader(&world, u64::MAX);
+            let segment = world.disk(1).files().into_iter().find(|file| file.ends_with(".segment")).unwrap();
+            if is_unreadable {
+                world.disk(1).fail_reads(sim::ReadFaults::File(segment));
+            } else {
+                world.disk(1).edit(segment, |bytes| bytes[0] ^= 1);
+            }
+            let mut history = snapshot_at(Position::default()).state.history;
+            [(2, 2), (8, term), (20, term)].into_iter().for_each(|(commit, term)| history.push(commit, term));
+            overruled::keep_uncommitted(&store.disk, &history).unwrap();
+            assert_eq!(LogFiles::find(&store.disk).unwrap().set_aside.len(), usize::from(term > 2));
+        });
+    }
+}
+
 fn raft_snapshot_that_keeps_entries() -> Job {
     let snapshot = Some(snapshot_at(Position { term: 2, index: 20 }));
     Job { snapshot, keeps_replaced: true, committed: 20, ..Job::default() }

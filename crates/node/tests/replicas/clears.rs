@@ -82,3 +82,38 @@ fn no_replica_waits_to_forget_the_clears_that_a_tag_holds() {
         assert_eq!(count_rows(&node, "GRAPH <g0> { ?s ?p ?o }").await, 0);
     });
 }
+
+/// A known issue. Each half gets all the clears of its shard, and a split asks for no room.
+#[test]
+#[should_panic(expected = "the clears take")]
+fn splits_do_not_multiply_the_clears_that_a_tag_holds() {
+    hexad_runtime::sim::run(0, async |world| {
+        let cluster =
+            TestCluster::start_with(&world, TestConfig { shards: Some(1), ..TestConfig::new(1) }).await;
+        let node = cluster.node(1);
+        let for_each_graph = async |operation: fn(usize) -> String| {
+            update(&node, &Vec::from_iter((0..300).map(operation)).join(";")).await.unwrap()
+        };
+        let commit = for_each_graph(|it| {
+            let triples =
+                String::from_iter((0..32).map(|subject| format!("<s{subject}> <p> <o{subject}> . ")));
+            format!("INSERT DATA {{ GRAPH <g{it}> {{ {triples} }} }}")
+        })
+        .await;
+        let tag = Record::Timeline(TimelineChange::AddTag { name: "release".into(), commit });
+        node.log().append(tag, deadline()).await.unwrap();
+        for_each_graph(|it| format!("DROP SILENT GRAPH <g{it}>")).await;
+        sleep(Duration::from_secs(10)).await;
+        let before = node.env().memory.overhead_bytes(Pool::Memtable);
+        for shards in 2..=8 {
+            let widest =
+                cluster.layout().placement.shards().iter().map(|it| it.id).max_by_key(|it| it.end - it.start);
+            node.order(&hexad_node::PlacementOrder::Split(widest.unwrap()), deadline()).await.unwrap();
+            cluster.wait_until("it has split", || cluster.layout().placement.shards().len() == shards).await;
+        }
+        sleep(Duration::from_secs(120)).await;
+        let after = node.env().memory.overhead_bytes(Pool::Memtable);
+        assert!(before > 0);
+        assert!(after <= 3 * before, "the clears take {after} bytes in place of {before}");
+    });
+}
