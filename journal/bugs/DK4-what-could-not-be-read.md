@@ -16,6 +16,8 @@ Found by: the independent test of disks, which failed each call of `hexad recove
 | A recovery left out a replaced segment, or one that was set aside. A scan bounded a lost note's doubt without such a file. | `if let Ok` | The first fails the command. The second is read three times, is then named as damage, and bounds nothing. |
 | `--undo` could skip a folder, and a recovery could count below an earlier one in silence. | `Path::exists`, `is_dir`, `.ok()` | They fail, or warn where only the numbers' order is at stake. |
 
+The test of this fix found two more (DS2). An old voter still claimed no write if it could not list or open its log, or if that had lost both its entries and its note. Either now counts as later than any log.
+
 **The rule.** Code that passes over something passes over `Error::Corrupt` alone. An I/O error becomes that only through `Disk::with_unreadable_as_damage`, after three failures in a row, and a caller asks for that handle by name.
 
 **Not done.** A ban of `Path::exists` in Clippy. The log, the store and the node reach their folders only through `Disk`, whose `exists` fails. The ban would have hit mostly the loader, the checker and the tests, where a missing input is reported anyway.

@@ -21,6 +21,11 @@ pub struct LastWrite {
 }
 
 impl LastWrite {
+    /// Stands for that of a log which may end anywhere from this `commit` on. It is after every other log's end.
+    pub fn unknown(commit: Commit) -> Self {
+        Self { commit: commit.max(1), term: Some(u64::MAX) }
+    }
+
     /// Whether a log that ends with this term and commit may lack it. That is Raft's order of logs.
     pub fn is_after(self, term: u64, commit: Commit) -> bool {
         (self.term.unwrap_or(term), self.commit) > (term, commit)

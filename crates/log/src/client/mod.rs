@@ -91,7 +91,7 @@ pub(crate) struct Shared {
     pub voter: Mutex<Option<Handle>>,
     /// Why the voter could not open its log when it last tried.
     pub voter_failure: Mutex<Option<Error>>,
-    /// What its files show, once that has lasted.
+    /// What its files show, once that has lasted, and for as long as the others may start without it.
     pub unopened: Mutex<Option<voter::unopened::Unopened>>,
     /// Whether this node is about to stop, and so should not lead.
     pub is_resigning: AtomicBool,

@@ -297,6 +297,11 @@ impl Scan {
         Ok(set_aside.stretches.iter().map(|it| it.end().index).fold(in_log.max(noted), Commit::max))
     }
 
+    /// Whether the note itself has been read, and is not gone or made up for by its copy.
+    pub fn has_own_note(&self) -> bool {
+        self.note.has_intact_record() && !self.note.rests_on_copy && self.note.failure.is_none()
+    }
+
     /// The log's last entry.
     pub fn end(&self) -> Position {
         Position { term: self.tail.term(self.tail.last), index: self.tail.last }
@@ -416,9 +421,11 @@ impl Scan {
             let shown =
                 [self.known_committed, self.hard_state.lost_through, self.last_frame, refilled_at.index];
             let commit = shown.into_iter().fold(self.synced.index.max(doubted), Commit::max);
-            return Some(LastWrite {
-                commit,
-                term: (commit == self.synced.index).then_some(self.synced.term),
+            let term = (commit == self.synced.index).then_some(self.synced.term);
+            return Some(if self.is_end_unbounded() {
+                LastWrite::unknown(commit)
+            } else {
+                LastWrite { commit, term }
             });
         }
         // The record that called it committed may be what the note has lost.

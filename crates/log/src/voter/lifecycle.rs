@@ -42,7 +42,7 @@ const ROOM_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// After this many starts in a row have failed with an I/O error, which takes half a minute, the voter is rebuilt
 /// from the others if they can do that.
 const FAILED_STARTS_MAX: usize = 60;
-/// After this many, it lets the others start without it.
+/// After this many, it lets the others start without it, if one of them has all its entries.
 const FAILED_STARTS_AWAITED: usize = 4;
 
 /// Fails if this node is the only voter, and its log cannot be read.
@@ -110,8 +110,7 @@ async fn open(shared: &Shared, failed_starts: &mut usize, is_restart: &mut bool)
     *shared.voter_failure.lock() = opened.as_ref().err().cloned();
     let mut unopened = None;
     if *failed_starts >= FAILED_STARTS_AWAITED && !shared.is_folder_new.load(Ordering::Relaxed) {
-        let disk = shared.env.disk.clone();
-        unopened = shared.env.tasks.blocking(move || Unopened::read(&disk)).await;
+        unopened = Unopened::examine(shared).await.filter(|it| it.is_covered);
     }
     if std::mem::replace(&mut *shared.unopened.lock(), unopened).is_none() && unopened.is_some() {
         shared.incarnations.renew();
@@ -121,11 +120,8 @@ async fn open(shared: &Shared, failed_starts: &mut usize, is_restart: &mut bool)
 
 /// Whether the other voters have every entry that this one has helped to commit. They do if they have a leader without it.
 async fn is_safe_with_others(shared: &Shared) -> bool {
-    let unopened = *shared.unopened.lock();
-    match unopened {
-        Some(unopened) if unopened.is_replaceable(shared).await => true,
-        _ => shared.read_commit().await.is_ok(),
-    }
+    Unopened::examine(shared).await.is_some_and(Unopened::is_replaceable)
+        || shared.read_commit().await.is_ok()
 }
 
 async fn supervise(shared: Arc<Shared>, mut opened: Option<Opened>) {

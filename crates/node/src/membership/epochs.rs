@@ -21,7 +21,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use hexad_log::{LastWrite, Log, LoggedWrites};
-use hexad_model::{Commit, Epoch, Error, Member, NodeId, Result};
+use hexad_model::{Commit, Epoch, Error, History, Member, NodeId, Result};
 use hexad_runtime::{Disk, Message, TrafficClass};
 use hexad_stored::{Stored, Syntax};
 use serde::{Deserialize, Serialize};
@@ -284,23 +284,26 @@ impl Meeting {
 impl Bootstrap {
     /// What this node shows to those of the `other` epoch. `None` while the folder is empty.
     ///
-    /// A write that damage may hide counts on the old side, and not on the new. Either way it is the recovered cluster
+    /// A write that damage or an error may hide counts on the old side, and not on the new. Either way it is the recovered cluster
     /// that stops, which loses nothing.
     async fn standing(&self, other: Option<Epoch>) -> Option<Standing> {
         let identity = self.0.identity.get()?;
         let is_old = other.is_some_and(|other| other.supersedes(identity.epoch));
         let read = || self.env().read_repairable(LoggedWrites::read);
         let writes = match self.0.log.get().map(|log| log.logged_writes()) {
-            None => self.0.saved_writes.get_or_try_init(read).await.ok().copied(),
+            None => self.0.saved_writes.get_or_try_init(read).await.copied(),
+            Some(Some(running)) => Ok(running),
             // Its voter may be failing to open the log.
             Some(None) if is_old && !self.members(|it| it.voter && it.id == identity.node).is_empty() => {
-                read().await.ok()
+                read().await
             }
-            Some(running) => running,
+            Some(None) => Ok(LoggedWrites::NoLog),
         };
-        let last_write = match is_old {
-            true => writes.and_then(LoggedWrites::last_possible),
-            false => writes.and_then(LoggedWrites::intact).map(|intact| intact.last),
+        let last_write = match (writes, is_old) {
+            (Ok(writes), true) => writes.last_possible(),
+            (Ok(writes), false) => writes.intact().map(|intact| intact.last),
+            (Err(_), true) => Some(LastWrite::unknown(self.env().net.forks().with_history(History::through))),
+            (Err(_), false) => None,
         };
         let voters = self.layout().map_or(0, |layout| layout.placement.voters().count());
         Some(Standing { epoch: identity.epoch, recovery: identity.recovery.clone(), last_write, voters })

@@ -185,7 +185,17 @@ fn no_failed_read_changes_the_report_on_a_store_that_is_mended() {
 
 #[test]
 fn an_old_voter_whose_later_write_cannot_be_read_still_stops_a_recovered_zone() {
-    let faults: [fn(&World); 2] = [
+    let faults: [fn(&World); 4] = [
+        |world| {
+            let files =
+                [&last_segment(world, 2), "log/voter/synced", "log/voter/last-synced", "log/voter/committed"];
+            files.into_iter().for_each(|file| _ = world.disk(2).edit(file, |bytes| bytes.fill(0)));
+        },
+        // The segment cannot be opened.
+        |world| {
+            let (disk, segment) = (world.start(2).disk, last_segment(world, 2));
+            disk.remove(&segment).and_then(|()| disk.create_dir(&segment)).unwrap();
+        },
         |world| damage_entry_with(world, 2, "late"),
         |world| _ = world.disk(2).fail_reads(ReadFaults::File(last_segment(world, 2))),
     ];

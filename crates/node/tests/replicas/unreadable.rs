@@ -209,3 +209,37 @@ fn the_log_does_not_go_on_without_entries_that_only_an_unreadable_file_has() {
         assert_eq!(count_rows(&cluster.node(1), "?s ?p ?o").await, written(0..6).len());
     });
 }
+
+/// As above, but nothing outside `log/voter` shows the write, and the note cannot be read either.
+#[test]
+fn the_log_does_not_go_on_beside_a_voter_that_cannot_read_its_note() {
+    for_each_seed(async |world| {
+        let cluster = TestCluster::start(world, 3).await;
+        write(&cluster, 0..1).await;
+        let images = [1, 2].map(|node| world.disk(node).image());
+        let old_files = world.disk(3).contents();
+        cluster.insert(2, &Vec::from_iter(written(1..2))).await.unwrap();
+        sleep(Duration::from_millis(50)).await;
+        (1..=3).for_each(|node| world.crash(node));
+        (1..).zip(&images).for_each(|(node, image)| world.disk(node).restore(image));
+        let disk = world.start(3).disk;
+        for file in world.disk(3).files().iter().filter(|file| !file.starts_with("log/voter/")) {
+            disk.remove(file).unwrap();
+        }
+        for (file, bytes) in old_files.iter().filter(|(file, _)| !file.starts_with("log/voter/")) {
+            disk.write_atomically(file, bytes).unwrap();
+        }
+        ["log/voter/last-synced", "log/voter/committed"]
+            .into_iter()
+            .for_each(|file| disk.remove(file).unwrap());
+        disk.sync_dir("log/voter").unwrap();
+        world.disk(3).fail_reads(ReadFaults::File("log/voter/synced".into()));
+        join_all([1, 2, 3].map(|node| cluster.launch(node))).await;
+        sleep(Duration::from_secs(90)).await;
+        assert!(try_count_rows(&cluster.node(1), "?s ?p ?o").await.is_err(), "it went on without the write");
+
+        world.disk(3).fail_reads(ReadFaults::None);
+        cluster.wait_ready().await;
+        assert_eq!(count_rows(&cluster.node(1), "?s ?p ?o").await, written(0..2).len());
+    });
+}
