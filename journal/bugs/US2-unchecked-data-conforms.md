@@ -15,8 +15,12 @@
 | The recipe replaced 1,000 triples with 50. | `MOVE` has no rule on shrinking, and left the staging graph empty for the next load. | The recipe loads into the public graph with `--replace`. |
 | `"xyz"^^xsd:hexBinary` passed, and `sh:in` with 5,000 integers got a 400. | The engine has no values for such types. Each number was a comparison. | Five such types are checked by their text, and a long list is a join. |
 
+The independent test of this fix found more (AU3). A mistyped label of a blank node was still an empty shape, so the rule for IRIs now holds for those too. JSON-LD takes an undefined prefix for a scheme, so there an IRI without a slash after its scheme is refused, apart from a few such as `urn:`.
+It also found that three large constraints took the memory from each other, and got a 429 from an idle node (AU5). One that needs over a third of their room now runs alone.
+
 ## What was tried and left
 
+- **`sh:qualifiedMinCount` without a shape** is passed over, as the standard says and one of its tests demands.
 - **Resolving relative IRIs as `hexad load` does** would still miss `<#Sample>`, since the two files differ, and data that came over HTTP.
 - **Refusing an `owl:imports` that the document lacks.** Files that are put together keep their imports, and many shapes import an ontology without shapes. A reference to a missing shape is refused anyway. Shapes with targets of their own in an import stay unread, as the manual says, and a warning names it.
 - **An error over HTTP if nothing was checked.** The W3C's tests expect `sh:conforms true` there, so the report stays the standard's, with its warning.

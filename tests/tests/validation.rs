@@ -98,6 +98,9 @@ fn a_shape_that_cannot_be_checked_is_an_error() {
             ":S sh:property [ sh:path :p; sh:qualifiedValueShape :Elsewhere; sh:qualifiedMinCount 1 ]",
             "has no shape",
         ),
+        (":S sh:node _:hasID . _:hasId sh:class :C", "a blank node that is no shape"),
+        (":T a <NodeShape>", "not in SHACL's namespace"),
+        (":T <http://www.w3c.org/ns/SHACL#targetClass> :Sample", "not in SHACL's namespace"),
         (":S sh:closed 'True'^^xsd:boolean", "true or false"),
         (":T sh:targetClass <Sample>; sh:class :C", "<Sample> is a relative IRI"),
         (":S sh:property [ sh:path <#p>; sh:maxCount 0 ]", "<#p> is a relative IRI"),
@@ -113,6 +116,13 @@ fn a_shape_that_cannot_be_checked_is_an_error() {
                            "sh:property": { "sh:path": { "@id": "urn:q" }, "sh:maxCount": 1, "minCount": 1 } }"#;
     let reply = cluster.request(1, "POST", "/shacl?default").body("application/ld+json", lacks_a_key).send();
     assert!(reply.status == 400 && reply.text().contains("minCount"), "{}", reply.text());
+    for slip in [
+        lacks_a_key.replace("\"minCount", "\"ex:minCount"),
+        lacks_a_key.replace("\"minCount", "\"sh:minCount").replace("urn:", "ex:"),
+    ] {
+        let reply = cluster.request(1, "POST", "/shacl?default").body("application/ld+json", slip).send();
+        assert!(reply.status == 400 && reply.text().contains("the prefix of ex:"), "{}", reply.text());
+    }
     let importing = "<#S> sh:targetClass :Sample; sh:nodeKind sh:IRI; <http://www.w3.org/2002/07/owl#imports> sh:, :more .";
     assert!(
         validate(&cluster, "default", importing).ok().header("hexad-warning").unwrap().contains("<urn:more>")
@@ -316,4 +326,17 @@ fn a_token_validates_only_what_it_may_read() {
     assert_eq!(validate(&cluster, "default", CONSENT).status, 403);
     cluster.token = None;
     assert_eq!(validate(&cluster, "graph=urn:open", CONSENT).status, 401);
+}
+
+#[test]
+fn large_constraints_do_not_take_the_memory_from_each_other() {
+    let cluster = Cluster::builder().nodes(1).memory("128MiB").start();
+    let targets = Vec::from_iter((0..8000).map(|n| format!(":n{n}"))).join(",");
+    let properties =
+        String::from_iter((0..3).map(|n| format!("; sh:property [ sh:path :p{n}; sh:maxCount 1 ]")));
+    update(&cluster, "INSERT DATA { :n7 :p2 1, 2 }");
+    assert_eq!(
+        results(validate(&cluster, "default", &format!(":S sh:targetNode {targets} {properties} ."))),
+        1
+    );
 }

@@ -13,6 +13,8 @@ use hexad_runtime::{Pool, Reservation};
 use hexad_shacl::{BASE_IRI, Check, Probed, Shapes, Violations, report};
 use hexad_sparql::compose;
 use oxrdf::{NamedNode, Triple};
+use oxrdfio::RdfFormat;
+use tokio::sync::Semaphore;
 
 use crate::access::Client;
 use crate::answer::{COMMIT, WARNING};
@@ -37,6 +39,8 @@ struct Validation {
     data: Data,
     shapes: Arc<Shapes>,
     probed: Arc<Probed>,
+    /// A constraint takes one, or all if it is so large that others would take its memory.
+    places: Semaphore,
 }
 
 #[derive(Default)]
@@ -68,6 +72,7 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
         note.reads(data.graphs());
     }
     let documents = documents::in_body(&head.headers, bytes.into()).await?;
+    let has_json_ld = documents.iter().any(|it| matches!(it.format, RdfFormat::JsonLd { .. }));
     let target = Target::Shapes { may_fetch_contexts: client.require(Role::Write).is_ok() };
 
     let text = format!("POST {}", head.uri);
@@ -78,14 +83,21 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
         let reading = Reading::open(&server, &job, graphs, at).await?;
         let base = NamedNode::new_unchecked(BASE_IRI);
         let parsed = documents::parse(&server, documents, base, target, false, room).await?;
-        let (shapes, _shapes_memory) = read_shapes(&reading, parsed).await?;
+        let (shapes, _shapes_memory) = read_shapes(&reading, parsed, has_json_ld).await?;
         data.refuse_absent(&reading).await?;
         let found = reading.select_all(&data, shapes.probe()).await?;
         let mut probed = Probed::default();
         found.iter().for_each(|row| probed.add(row));
-        let validation = Validation { reading, data, shapes: Arc::new(shapes), probed: Arc::new(probed) };
-        let (checks, _checks_memory) =
-            validation.compile(|shapes, probed, reserve| shapes.checks(probed, reserve)).await?;
+        let validation = Validation {
+            reading,
+            data,
+            shapes: Arc::new(shapes),
+            probed: Arc::new(probed),
+            places: Semaphore::new(QUERIES_AT_ONCE),
+        };
+        let (checks, _checks_memory) = validation
+            .compile(QUERIES_AT_ONCE, |shapes, probed, reserve| shapes.checks(probed, reserve))
+            .await?;
         let mut memory = server.node.env().memory.empty(Pool::Query);
         let Findings { results, is_cut } = validation.run(&checks, limit, &mut memory).await?;
 
@@ -113,7 +125,11 @@ pub async fn handle(server: &Arc<Server>, head: &Parts, body: Body) -> Result<Re
     job.supervise(server, work).await
 }
 
-async fn read_shapes(reading: &Reading, parsed: Parsed) -> Result<(Shapes, Reservation), Error> {
+async fn read_shapes(
+    reading: &Reading,
+    parsed: Parsed,
+    has_json_ld: bool,
+) -> Result<(Shapes, Reservation), Error> {
     if let Some(key) = parsed.unmapped_keys.iter().next() {
         return Err(Error::Invalid(format!(
             "nothing was validated, since no @context maps the key {key:?}, which may be a constraint; map it, or remove it"
@@ -122,7 +138,11 @@ async fn read_shapes(reading: &Reading, parsed: Parsed) -> Result<(Shapes, Reser
     let read = move |reserve: hexad_sparql::Reserve<'_>| {
         let Parsed { quads, room: _room, .. } = parsed;
         let triples = quads.into_iter().map(|it| Triple::new(it.subject, it.predicate, it.object));
-        Shapes::read(&Vec::from_iter(triples), reserve)
+        let triples = Vec::from_iter(triples);
+        if has_json_ld {
+            hexad_shacl::refuse_undefined_prefixes(&triples)?;
+        }
+        Shapes::read(&triples, reserve)
     };
     reading.compute(8 * reading.bytes_max(), read).await
 }
@@ -130,12 +150,15 @@ async fn read_shapes(reading: &Reading, parsed: Parsed) -> Result<(Shapes, Reser
 impl Validation {
     async fn compile<T: Send + 'static>(
         &self,
+        places: usize,
         work: impl FnOnce(&Shapes, &Probed, hexad_sparql::Reserve<'_>) -> Result<T, Error> + Send + 'static,
     ) -> Result<(T, Reservation), Error> {
         let shapes = self.shapes.clone();
         let probed = self.probed.clone();
         self.reading
-            .compute(4 * self.reading.bytes_max(), move |reserve| work(&shapes, &probed, reserve))
+            .compute(4 * self.reading.bytes_max() * places / QUERIES_AT_ONCE, move |reserve| {
+                work(&shapes, &probed, reserve)
+            })
             .await
     }
 
@@ -143,7 +166,9 @@ impl Validation {
         for alike in checks.chunk_by(Check::has_targets_of) {
             let check = alike[0].clone();
             let (query, memory) = self
-                .compile(move |shapes, probed, reserve| shapes.first_target(&check, probed, reserve))
+                .compile(QUERIES_AT_ONCE, move |shapes, probed, reserve| {
+                    shapes.first_target(&check, probed, reserve)
+                })
                 .await?;
             let found = self.reading.select(&self.data, query, memory.bytes()).await?;
             if found.count > 0 || found.is_cut {
@@ -155,8 +180,19 @@ impl Validation {
 
     /// All of them, or at least one more than the `limit`, unless the last answer is cut.
     async fn violations(&self, check: Check, limit: usize) -> Result<Vec<(Rows, Violations)>, Error> {
-        let (queries, memory) =
-            self.compile(move |shapes, probed, reserve| shapes.queries(&check, probed, reserve)).await?;
+        let compile = |places: usize| {
+            let check = check.clone();
+            async move {
+                let taken = self.places.acquire_many(places as u32).await;
+                let compiled = self
+                    .compile(places, move |shapes, probed, reserve| shapes.queries(&check, probed, reserve));
+                compiled.await.map(|compiled| (compiled, taken))
+            }
+        };
+        let ((queries, memory), _places) = match compile(1).await {
+            Err(Error::OverBudget(_)) => compile(QUERIES_AT_ONCE).await?,
+            compiled => compiled?,
+        };
         let mut answers = Vec::new();
         let mut rows = 0;
         let mut bytes = 0;

@@ -24,6 +24,7 @@ mod vocabulary;
 pub use self::checks::{Check, Violations};
 pub use self::probe::Probed;
 pub use self::shapes::Shapes;
+pub use self::vocabulary::refuse_undefined_prefixes;
 
 const SH: &str = "http://www.w3.org/ns/shacl#";
 

@@ -145,10 +145,13 @@ impl<'a, 'g, 'r> Reader<'a, 'g, 'r> {
             return Err(invalid(format!("{node} stands in the place of a shape")));
         }
         // The standard takes it for a shape that everything conforms to.
-        if node.is_named_node() && self.graph.parameters(node).is_empty() && !self.declared.contains(&node) {
-            return Err(invalid(format!(
-                "the document has no shape {node}. Is it mistyped, or in a file that was not sent?"
-            )));
+        if self.graph.parameters(node).is_empty() && !self.declared.contains(&node) {
+            return Err(invalid(match node {
+                TermRef::NamedNode(_) => {
+                    format!("the document has no shape {node}. Is it mistyped, or in a file that was not sent?")
+                }
+                _ => "it names a blank node that is no shape. Correct the label, or give an empty shape the type sh:NodeShape".into(),
+            }));
         }
         if self.open.contains(&node) {
             return Err(invalid(

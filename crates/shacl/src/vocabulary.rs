@@ -7,8 +7,8 @@ use oxrdf::vocab::rdf;
 use oxrdf::{NamedNodeRef, Term, Triple};
 use rustc_hash::FxHashSet;
 
-use crate::SH;
 use crate::graph::{invalid, local_name};
+use crate::{BASE_IRI, SH};
 
 /// Each parameter here also gives the name of a constraint component.
 const COMPONENTS: &str = "and class closed datatype disjoint equals expression hasValue in js languageIn lessThan \
@@ -32,6 +32,8 @@ const CLASSES: &str = "AbstractResult ConstraintComponent Function JSConstraint 
 const INDIVIDUALS: &str =
     "BlankNode BlankNodeOrIRI BlankNodeOrLiteral IRI IRIOrLiteral Info Literal Violation Warning this";
 
+const SCHEMES_WITHOUT_SLASH: [&str; 9] = ["data", "did", "doi", "geo", "info", "mailto", "tag", "tel", "urn"];
+
 fn names(lists: &[&'static str]) -> FxHashSet<&'static str> {
     lists.iter().flat_map(|list| list.split_whitespace()).collect()
 }
@@ -51,11 +53,34 @@ fn is_known(name: &str) -> bool {
         || name.split_once("ConstraintComponent").is_some_and(is_component)
 }
 
-/// Whether it has a mistyped namespace, or in JSON-LD a prefix that no context defines.
+/// Whether it has a mistyped namespace, or none.
 fn has_wrong_namespace(name: NamedNodeRef<'_>) -> bool {
-    let rest = name.as_str().split_once("w3.org/ns/shacl").map(|(_, rest)| rest);
+    let lower_case = name.as_str().to_ascii_lowercase();
+    let rest = lower_case.split_once(".org/ns/shacl").map(|(_, rest)| rest);
+    let is_bare = name.as_str().strip_prefix(BASE_IRI).is_some_and(|name| ALL_NAMES.contains(name));
     let is_near = rest.is_some_and(|rest| !rest.starts_with('-')) || name.as_str().starts_with("sh:");
-    is_near && local_name(name).is_none()
+    (is_near || is_bare) && local_name(name).is_none()
+}
+
+/// JSON-LD takes a name whose prefix no context defines for an IRI with that scheme, which then matches nothing.
+pub fn refuse_undefined_prefixes(triples: &[Triple]) -> Result<()> {
+    let names = triples.iter().flat_map(|Triple { predicate, object, .. }| {
+        let object = match object {
+            Term::NamedNode(name) => Some(name.as_ref()),
+            Term::Literal(literal) => Some(literal.datatype()),
+            Term::BlankNode(_) => None,
+        };
+        [predicate.as_ref()].into_iter().chain(object)
+    });
+    for (prefix, rest) in names.filter_map(|name| name.as_str().split_once(':')) {
+        if !rest.starts_with('/') && !SCHEMES_WITHOUT_SLASH.contains(&prefix) {
+            return Err(invalid(format!(
+                "nothing was validated, since no @context defines the prefix of {prefix:.100}:{rest:.200}; define it, or send \
+                 the shapes as Turtle if that is a whole IRI"
+            )));
+        }
+    }
+    Ok(())
 }
 
 pub(crate) fn check(Triple { predicate, object, .. }: &Triple) -> Result<()> {
