@@ -4,11 +4,11 @@
 - **How it showed.** A delete that keeps only what a release has emptied its graph with a 204, if the missing release's name was computed or stored, if a second graph variable hid a mistyped `USING NAMED`, or if `USING` left no named graph. So it did if an earlier `DELETE` had emptied the source, or if the token could write to the source but not read it.
 - **Cause.** For `GRAPH ?g`, the rule knew only the constants in a list of spellings. A graph that the request wrote to was excused even where the clause could not see it.
 - **Fix.** `update/graph_variables.rs` asks the store. It takes the parts of the clause that decide `?g`, and runs them without the `GRAPH ?g`. Each value that names no graph is judged as if it had been written out. If only conditions decide `?g`, or nothing does, some graph must pass. A graph with earlier deletes is looked at after them, and an unreadable one has no excuse.
-- **Tests.** 28 accidents and 11 sound updates in `missing_sources.txt`; 14e1b461 commits all 28. access: `a_graph_that_it_may_only_write_is_a_missing_source_even_if_the_update_writes_to_it`.
+- **Tests.** Accidents and sound updates in `missing_sources.txt`, of which 14e1b461 was seen to commit 28 accidents. access: `a_graph_that_it_may_only_write_is_a_missing_source_even_if_the_update_writes_to_it`.
 
 **Not chosen.** The report suggested judging by effect: no graph may be wiped after a `GRAPH ?g`. That misses a prune of one property, or against two releases of which one is missing, and refuses every sound prune that leaves nothing.
 
-**What failed.** The first probe tested each name with `NOT EXISTS`, and took 25 s for 50,000 stored names. A `MINUS` of a subquery took 15 s, and one of `GRAPH ?g {}` takes 0.05 s. It also refused `FILTER(STR(?g) < STR(?h))`, for which the last graph has no partner.
+**What failed.** The first probe tested each name with `NOT EXISTS`, and took 25 s for 50,000 stored names. A `MINUS` of a subquery took 15 s, and one of `GRAPH ?g {}` takes 0.05 s. It also refused `FILTER(STR(?g) < STR(?h))`, for which the last graph has no partner, and the W3C's `dawg-delete-insert-04`, whose `UNION` looks in all named graphs of a store that has none.
 
 **Cost.** An update that may remove triples makes one or two more queries for each graph variable that no template writes to. A `SERVICE` that decides such a variable is called twice.
 

@@ -29,9 +29,10 @@ pub(super) enum Unfound {
 pub(super) async fn unfound(
     view: &View<'_>,
     clause: &GraphPattern,
+    has_using: bool,
     variable: &Variable,
 ) -> Result<Vec<Unfound>> {
-    let mut search = Search { variable, contexts: Vec::new(), groups: 0 };
+    let mut search = Search { variable, has_using, contexts: Vec::new(), groups: 0, unions: 0 };
     search.visit(clause, None, &mut Vec::new());
     let unchecked =
         |why| Ok(vec![Unfound::Other(format!("the graphs of GRAPH {variable} cannot be checked ({why})"))]);
@@ -110,6 +111,9 @@ impl<'a> Part<'a> {
 
 struct Search<'a> {
     variable: &'a Variable,
+    has_using: bool,
+    /// How many `UNION`s the walk is inside.
+    unions: usize,
     /// For each `GRAPH ?g`, the parts that decide `?g` there.
     contexts: Vec<Vec<Part<'a>>>,
     groups: usize,
@@ -135,7 +139,9 @@ impl<'a> Search<'a> {
         if around[start..].iter().any(|part| matches!(part, Part::Read(_))) {
             self.groups += 1;
             let context = self.deciding(around);
-            if !self.contexts.contains(&context) {
+            // `{ … } UNION { GRAPH ?g { … } }` looks in whatever graphs the store has, and asks for none.
+            let asks_for_none = context.is_empty() && self.unions > 0 && !self.has_using;
+            if !asks_for_none && !self.contexts.contains(&context) {
                 self.contexts.push(context);
             }
         }
@@ -147,6 +153,11 @@ impl<'a> Search<'a> {
                     self.visit(inner, graph, &mut Vec::new())
                 }
                 GraphPattern::Project { inner, .. } => self.visit(inner, graph, around),
+                GraphPattern::Union { left, right } => {
+                    self.unions += 1;
+                    [left, right].into_iter().for_each(|branch| self.visit(branch, graph, around));
+                    self.unions -= 1;
+                }
                 _ => self.visit(inner, graph, around),
             }
             around.truncate(len);
@@ -200,7 +211,7 @@ impl<'a> Search<'a> {
             }
             P::Values { .. } => parts.push(Part::Joined(pattern, None)),
             _ if !self.is_in(pattern) => self.add_reading(Part::Joined(pattern, graph), graph, parts),
-            P::Project { .. } => nested.push((pattern, graph, None)),
+            P::Project { .. } | P::Union { .. } => nested.push((pattern, graph, None)),
             _ => nested.extend(children.into_iter().map(|it| (it, graph, None))),
         }
         nested.extend(tests.into_iter().map(|it| (it, graph, None)));

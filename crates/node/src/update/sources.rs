@@ -77,8 +77,11 @@ impl Sources {
                 true => None,
                 false => view.reopened(clause.using, &reads_of_all(), changes).await?,
             };
+            let has_using = clause.using_named().is_some();
             for variable in sources {
-                for unfound in unfound(whole_view.as_ref().unwrap_or(view), clause.pattern, variable).await? {
+                for unfound in
+                    unfound(whole_view.as_ref().unwrap_or(view), clause.pattern, has_using, variable).await?
+                {
                     match unfound {
                         Unfound::Graph(iri) => read.push(clause.named(&iri)),
                         Unfound::Other(what) => self.note_missing(|| what),

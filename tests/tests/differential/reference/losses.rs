@@ -164,6 +164,9 @@ impl Losses {
             let text = pattern.to_string();
             let count = |text: &str, word: &str| text.matches(word).count();
             match listed_for(variable, pattern) {
+                None if !has_named_graph && using_named.is_none() && text.contains("UNION") => {
+                    self.doubt = Some(Doubt::VariableSource)
+                }
                 Some(iris) => named.extend(iris),
                 None if count(&text, &variable.to_string()) == count(&text, &format!("GRAPH {variable}")) => {
                     self.lacks_source |= !has_named_graph
