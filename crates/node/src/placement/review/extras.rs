@@ -29,6 +29,8 @@ const AIM_TIMES: f64 = 1.3;
 const CALM_TIMES: f64 = 1.1;
 /// A change must leave the busy node with no more than this share of its work.
 const LEFT_SHARE_MAX: f64 = 0.93;
+/// Where hosts are lacking, an extra goes that takes less than this share off a node. That is clearly less than a new one must.
+const SLIGHT_SHARE_MAX: f64 = 0.05;
 /// An extra that would get less of its shard's work is of no use.
 const USEFUL_SHARE_MIN: f64 = 0.01;
 /// An extra is built where this share of the node's room stays free, and goes when half of that is left.
@@ -163,7 +165,7 @@ impl Work {
         holders.retain(|&(node, _)| node != extra.node);
         let without = self.level(extra.shard, &holders);
         let (taken, mean) = ((without - with) * holders.len() as f64, self.mean.max(floor / BUSY_TIMES));
-        let is_slight = demand * f64::from(extra.per_mille) / 1e3 <= (1.0 - LEFT_SHARE_MAX) * without;
+        let is_slight = demand * f64::from(extra.per_mille) / 1e3 <= SLIGHT_SHARE_MAX * without;
         without <= CALM_TIMES * mean
             || taken <= USEFUL_SHARE_MIN * demand
             || lacks_hosts && (without <= BUSY_TIMES * mean || is_slight)

@@ -110,6 +110,14 @@ fn a_shard_that_has_more_than_its_share_of_the_hosts_gives_one_up() {
 }
 
 #[test]
+fn an_extra_that_was_just_worth_its_copy_is_not_dropped_as_too_slight() {
+    let demands = [0, 10, 11, 0, 1, 0, 11, 3, 4, 11, 0, 8, 9, 10, 1, 1];
+    let mut model = Model::new(&[16], None);
+    model.ask(demands.map(|it: u32| 5 + it.pow(3)));
+    assert!(!model.step());
+}
+
+#[test]
 fn one_popular_key_is_served_by_most_nodes() {
     let mut model = Model::new(&[12, 12, 12], None);
     model.ask([0, 0, 1200]);
