@@ -10,7 +10,9 @@
 A purge waits for every request that began before it, which covers spills on the entry node too. Once its terms are erased, it cuts off those that wait for their clients, since a client could otherwise hold it up for ever.
 A request is stamped when it arrives, and not when it opens a spool: a report is spooled long after its snapshot was chosen.
 
+**What failed.** The first fix lost the stamp of an answer with `stream=true`, which marks its connection as busy a second time. The second test of disks found 32 MB of erased text in such a query's spill.
+
 **Cost.** A download that began before a purge and outlasts it falls short of its `Content-Length`, whatever it holds. A purge may wait for a long query's timeout.
 Other nodes remove a query's spills when they hear that it has ended, or at its deadline if its entry node has died. The purge does not wait for that.
 
-**Tests.** Both in `tests/tests/history/purged_links.rs` fail on 14e1b461. The first decodes every file of every node, and fails on a kind of file that it does not know.
+**Tests.** Those in `tests/tests/history/purged_links.rs` fail on 14e1b461. The first decodes every file of every node, and fails on a kind of file that it does not know.

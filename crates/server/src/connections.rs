@@ -349,8 +349,9 @@ impl Connection {
     /// Notes that the node has a request to work on, until the result is dropped.
     pub fn busy(&self) -> Busy {
         self.change(|state| {
+            // A streamed answer has a second guard, and is still the same request.
+            state.vintage = state.vintage.filter(|_| state.busy > 0 || state.holds_answer());
             state.busy += 1;
-            state.vintage = state.vintage.filter(|_| state.holds_answer());
         });
         Busy(self.clone())
     }

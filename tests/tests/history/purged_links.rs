@@ -136,6 +136,17 @@ fn no_kind_of_file_links_two_terms_afterwards_although_both_stay_in_use() {
 
 #[test]
 fn an_answer_that_waits_on_disk_for_a_slow_client_is_cut_off() {
+    is_cut_off("/store?default", "application/n-triples");
+}
+
+#[test]
+fn a_streamed_answer_that_waits_in_its_spills_is_cut_off() {
+    let query = "SELECT+(CONCAT(?o,'!')+AS+?t)+%7B?s+?p+?o%7D+ORDER+BY+?t";
+    is_cut_off(&format!("/sparql?stream=true&timeout=300&query={query}"), "text/csv");
+}
+
+/// Stops reading the answer to `path`, which is too large for memory, and purges all that is in it.
+fn is_cut_off(path: &str, media_type: &str) {
     let cluster = Cluster::builder().nodes(1).memory("128MiB").start();
     let padding = "x".repeat(300);
     load(
@@ -144,17 +155,20 @@ fn an_answer_that_waits_on_disk_for_a_slow_client_is_cut_off() {
     );
     let address = cluster.url(1).trim_start_matches("http://");
     let mut client = TcpStream::connect(address).unwrap();
-    write!(client, "GET /store?default HTTP/1.1\r\nHost: {address}\r\nAccept: application/n-triples\r\n\r\n")
-        .unwrap();
+    write!(client, "GET {path} HTTP/1.1\r\nHost: {address}\r\nAccept: {media_type}\r\n\r\n").unwrap();
     let mut status = [0; 12];
     client.read_exact(&mut status).unwrap();
     assert_eq!(&status, b"HTTP/1.1 200");
-    assert!(cluster.metric(1, "hexad_spool_bytes") > 0.0);
+    let is_on_disk = || {
+        let spills = fs::read_dir(cluster.data_dir(1).join("spill")).map_or(0, Iterator::count);
+        spills > 0 || cluster.metric(1, "hexad_spool_bytes") > 0.0
+    };
+    assert!(is_on_disk());
 
     update(&cluster, "DROP DEFAULT");
     run(&cluster, &["purge"]).unwrap();
-    assert_eq!(cluster.metric(1, "hexad_spool_bytes"), 0.0);
+    assert!(!is_on_disk());
     let mut received = Vec::new();
     let _ = client.read_to_end(&mut received);
-    assert!(received.len() < 80_000 * padding.len(), "the answer falls short of its length");
+    assert!(received.len() < 80_000 * padding.len(), "the answer is cut short");
 }
