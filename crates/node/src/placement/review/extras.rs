@@ -27,6 +27,8 @@ const BUSY_TIMES: f64 = 1.45;
 const AIM_TIMES: f64 = 1.3;
 /// One goes if its shard's other nodes would then have no more than this many times.
 const CALM_TIMES: f64 = 1.1;
+/// Or this many, if a busy node lacks hosts. Nearer to being busy, they would soon ask for it back.
+const BEARABLE_TIMES: f64 = 1.38;
 /// A change must leave the busy node with no more than this share of its work.
 const LEFT_SHARE_MAX: f64 = 0.93;
 /// Where hosts are lacking, an extra goes that takes less than this share off a node. That is clearly less than a new one must.
@@ -168,7 +170,7 @@ impl Work {
         let is_slight = demand * f64::from(extra.per_mille) / 1e3 <= SLIGHT_SHARE_MAX * without;
         without <= CALM_TIMES * mean
             || taken <= USEFUL_SHARE_MIN * demand
-            || lacks_hosts && (without <= BUSY_TIMES * mean || is_slight)
+            || lacks_hosts && (without <= BEARABLE_TIMES * mean || is_slight)
     }
 }
 

@@ -110,11 +110,19 @@ fn a_shard_that_has_more_than_its_share_of_the_hosts_gives_one_up() {
 }
 
 #[test]
-fn an_extra_that_was_just_worth_its_copy_is_not_dropped_as_too_slight() {
-    let demands = [0, 10, 11, 0, 1, 0, 11, 3, 4, 11, 0, 8, 9, 10, 1, 1];
-    let mut model = Model::new(&[16], None);
-    model.ask(demands.map(|it: u32| 5 + it.pow(3)));
-    assert!(!model.step());
+fn an_extra_that_was_only_just_worth_its_copy_is_not_dropped_again() {
+    let cases: [&[[u32; 16]]; 2] = [
+        &[[0, 10, 11, 0, 1, 0, 11, 3, 4, 11, 0, 8, 9, 10, 1, 1]],
+        &[
+            [0, 0, 10, 1, 10, 8, 1, 10, 1, 9, 8, 1, 9, 0, 3, 5],
+            [2, 6, 9, 0, 0, 0, 7, 3, 8, 9, 0, 0, 2, 0, 2, 4],
+        ],
+    ];
+    for phases in cases {
+        let mut model = Model::new(&[16], None);
+        phases.iter().for_each(|phase| model.ask(phase.map(|it| 5 + it.pow(3))));
+        assert!(!model.step());
+    }
 }
 
 #[test]
