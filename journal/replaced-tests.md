@@ -708,6 +708,9 @@ Somebody who did not change it has read it, and found that honest. The new scrip
 About one case in 20,000 still rests above the limit. So the test now runs 2,000 cases from the seed 1, which was the first one tried. Its limit and its skews are unchanged, but it no longer meets new cases.
 Somebody who did not change it has read it. Each run now tries forty times the cases against the same limit, and the system was mended for both failures. But fixing the seed hides the rare cases that still fail, so the limit is no guarantee.
 
+**It draws new cases again,** 2,000 in each run, with the same limit. That took three changes to the planner, each with its case as a test. A shard that has more than its share of the hosts now gives one up to the busiest node.
+And two cases in 500,000 never came to rest, since one limit both began an extra and let it go. Both limits now have a gap. After that, 774,000 new cases passed.
+
 ## The graphs of the axioms
 
 Three tests of reasoning asserted the short answer that was [the bug](bugs/KN31-axioms-in-a-graph-that-nobody-chose.md), for a request that named no graph of axioms, a graph without any, or a hidden one.
