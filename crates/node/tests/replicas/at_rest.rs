@@ -144,8 +144,9 @@ impl<'a> Scene<'a> {
         self.traffic.set(Some((0, 1)));
         let copied = || self.extras().into_iter().rfind(|it| self.is_copying(it.node));
         self.cluster.wait_until("an extra is being copied", || copied().is_some()).await;
+        let extra = copied().unwrap();
         sleep(Duration::from_secs(5)).await;
-        copied().unwrap()
+        extra
     }
 
     async fn finish_extras(&self) {
