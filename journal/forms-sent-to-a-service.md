@@ -32,7 +32,7 @@ So these patterns are sent no values, as in 0.2.0.
 | Virtuoso | A `FILTER` on a variable that one branch of a `UNION` lacks is applied to that branch only with values. | No values. |
 | rdflib | A join of a join makes a set of its right side, which drops repeated solutions. | No values if the pattern joins groups and can repeat a solution. |
 
-**Cost.** A join through such a pattern fetches its whole answer again. The earlier entry measured 170 MB for 6 kB in one case, and an endpoint that cuts long answers makes it a 400. A query can put the plain triples into a `SERVICE` of their own.
+**Cost.** A join through such a pattern fetches its whole answer again. The earlier entry measured 170 MB for 6 kB in one case, and an endpoint that cuts long answers makes it a 400. Virtuoso refuses `?c :sub+ ?p` without a start, so that join, which it answered rightly on a tree, is now a 400, and with `SILENT` a failed call. One request for each value, with the IRI in the pattern, was not tried. A query can put the plain triples into a `SERVICE` of their own.
 
 **What the test leaves out.** Only the hierarchy is followed by `*` and `+`, since Virtuoso follows cycles for minutes. `>` is guarded by `isNumeric`: Virtuoso's answer to `FILTER(?iri > 0)` has rows, which the standard forbids, and other rows with values. That difference remains.
 Virtuoso refuses about one pattern in sixteen by itself, and those are not joined. QLever, GraphDB and Blazegraph were not run.

@@ -10,6 +10,9 @@
 
 **What failed.** The first probe tested each name with `NOT EXISTS`, and took 25 s for 50,000 stored names. A `MINUS` of a subquery took 15 s, and one of `GRAPH ?g {}` takes 0.05 s. It also refused `FILTER(STR(?g) < STR(?h))`, for which the last graph has no partner, and the W3C's `dawg-delete-insert-04`, whose `UNION` looks in all named graphs of a store that has none.
 
+**Its independent test** found that the probe alone was weaker than the list: a mistyped name that was also joined with a catalogue emptied the probe, and passed. So the IRIs of the text count again, whatever the probe gives.
+It also found that an absent pointer, or a filter through a `BIND`, still passed, so a `GRAPH ?g` in a test must now find some graph. And sound deletes were refused if triples after the `GRAPH ?g` described other things too, so those give no names.
+
 **Cost.** An update that may remove triples makes one or two more queries for each graph variable that no template writes to. A `SERVICE` that decides such a variable is called twice.
 
 ## Needless refusals (KN109)
@@ -22,5 +25,6 @@ Each reads a graph without a triple and removes something, as the accidents do.
 
 - A source that exists but is partial passes, since nothing tells it from a smaller release.
 - Of several computed names in one `||` or `IN`, a missing one passes if another exists.
+- So does a name that reaches `GRAPH` only through a subquery that renames its variable, or one whose `EXISTS` is bound to a variable and then read in an `||`.
 - A variable that a template writes to is excused, as the manual says.
 - An empty graph after `USING` or `WITH` is no source if every pattern is inside a `GRAPH`. The result does not depend on it, and the guide no longer says that it is read.

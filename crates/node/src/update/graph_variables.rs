@@ -18,7 +18,7 @@ const NAMES_MAX: usize = 10_000;
 /// How many groups may have a `GRAPH ?g` for one variable. Each costs a walk through the clause, and perhaps a query.
 const GROUPS_MAX: usize = 256;
 
-/// What `GRAPH ?g` has not found.
+/// What `GRAPH ?g` may not have found.
 pub(super) enum Unfound {
     Graph(NamedNode),
     /// In words.
@@ -32,7 +32,8 @@ pub(super) async fn unfound(
     has_using: bool,
     variable: &Variable,
 ) -> Result<Vec<Unfound>> {
-    let mut search = Search { variable, has_using, contexts: Vec::new(), groups: 0, unions: 0 };
+    let mut search =
+        Search { variable, has_using, contexts: Vec::new(), groups: 0, unions: 0, is_tested: false };
     search.visit(clause, None, &mut Vec::new());
     let unchecked =
         |why| Ok(vec![Unfound::Other(format!("the graphs of GRAPH {variable} cannot be checked ({why})"))]);
@@ -40,9 +41,12 @@ pub(super) async fn unfound(
         return unchecked(format!("over {GROUPS_MAX} groups have it"));
     }
     let (view, mut names) = (view.probing(), Vec::new());
-    for context in &search.contexts {
+    for (context, is_tested) in &search.contexts {
         let earlier = names.len();
-        for probe in [named_in_vain(context, variable), none_passes(context, variable)].into_iter().flatten()
+        let nothing_found = (*is_tested && !context.is_empty()).then(|| nothing_found(context, variable));
+        for probe in [named_in_vain(context, variable), none_passes(context, variable), nothing_found]
+            .into_iter()
+            .flatten()
         {
             let solutions =
                 match view.select(&probe, std::slice::from_ref(variable), true, Some(NAMES_MAX)).await {
@@ -63,9 +67,42 @@ pub(super) async fn unfound(
             }
         }
     }
+    add_written(clause, variable, &mut names);
     names.sort_unstable();
     names.dedup();
     Ok(names.into_iter().map(Unfound::Graph).collect())
+}
+
+/// Adds the IRIs that the text itself gives to `variable`. A mistyped one may never get through the rest of the clause.
+fn add_written(pattern: &GraphPattern, variable: &Variable, names: &mut Vec<NamedNode>) {
+    use {Expression as E, GraphPattern as P};
+    match pattern {
+        P::Values { variables, bindings } => {
+            let cells = bindings.iter().flat_map(|row| variables.iter().zip(row));
+            names.extend(cells.filter_map(|cell| match cell {
+                (name, Some(GroundTerm::NamedNode(iri))) if name == variable => Some(iri.clone()),
+                _ => None,
+            }));
+        }
+        P::Extend { variable: name, expression: E::NamedNode(iri), .. } if name == variable => {
+            names.push(iri.clone())
+        }
+        P::Filter { expr, .. } | P::LeftJoin { expression: Some(expr), .. } => {
+            let mut unread = vec![expr];
+            while let Some(condition) = unread.pop() {
+                match condition {
+                    E::And(left, right) | E::Or(left, right) => unread.extend([&**left, &**right]),
+                    E::Equal(..) | E::SameTerm(..) | E::In(..) => {
+                        names.extend(compared_with(variable, condition))
+                    }
+                    _ => {}
+                }
+            }
+        }
+        _ => {}
+    }
+    let (children, tests) = parts_of(pattern);
+    children.into_iter().chain(tests).for_each(|part| add_written(part, variable, names));
 }
 
 /// The innermost `GRAPH`.
@@ -114,8 +151,10 @@ struct Search<'a> {
     has_using: bool,
     /// How many `UNION`s the walk is inside.
     unions: usize,
-    /// For each `GRAPH ?g`, the parts that decide `?g` there.
-    contexts: Vec<Vec<Part<'a>>>,
+    /// Whether the walk is inside an `EXISTS`, `MINUS` or `OPTIONAL`, where no match can lead to a delete.
+    is_tested: bool,
+    /// For each `GRAPH ?g`, the parts that decide `?g` there, and whether it [is tested](Self::is_tested).
+    contexts: Vec<(Vec<Part<'a>>, bool)>,
     groups: usize,
 }
 
@@ -141,12 +180,14 @@ impl<'a> Search<'a> {
             let context = self.deciding(around);
             // `{ … } UNION { GRAPH ?g { … } }` looks in whatever graphs the store has, and asks for none.
             let asks_for_none = context.is_empty() && self.unions > 0 && !self.has_using;
+            let context = (context, self.is_tested);
             if !asks_for_none && !self.contexts.contains(&context) {
                 self.contexts.push(context);
             }
         }
-        for (inner, graph, condition) in nested {
-            let len = around.len();
+        for (inner, graph, condition, is_tested) in nested {
+            let (len, was_tested) = (around.len(), self.is_tested);
+            self.is_tested |= is_tested;
             condition.into_iter().for_each(|it| self.add_conditions(it, around));
             match inner {
                 GraphPattern::Project { variables, inner } if !variables.contains(self.variable) => {
@@ -160,13 +201,14 @@ impl<'a> Search<'a> {
                 }
                 _ => self.visit(inner, graph, around),
             }
+            self.is_tested = was_tested;
             around.truncate(len);
         }
         around.truncate(start);
     }
 
     /// Adds a group's own elements to the `parts`, but for those with a `GRAPH ?g` deeper inside. These are `nested`, with
-    /// the condition of an `OPTIONAL`.
+    /// the condition of an `OPTIONAL`, and whether they are tested.
     fn flatten(
         &self,
         pattern: &'a GraphPattern,
@@ -196,7 +238,7 @@ impl<'a> Search<'a> {
             P::LeftJoin { left, right, expression } => {
                 self.flatten(left, graph, parts, nested);
                 match is_tested || self.is_in(right) {
-                    true => nested.push((right, graph, expression.as_ref())),
+                    true => nested.push((right, graph, expression.as_ref(), true)),
                     false => {
                         self.add_reading(Part::Optional(right, expression.as_ref(), graph), graph, parts)
                     }
@@ -205,16 +247,16 @@ impl<'a> Search<'a> {
             P::Minus { left, right } => {
                 self.flatten(left, graph, parts, nested);
                 match self.is_in(right) {
-                    true => nested.push((right, graph, None)),
+                    true => nested.push((right, graph, None, true)),
                     false => self.add_reading(Part::Minus(right, graph), graph, parts),
                 }
             }
             P::Values { .. } => parts.push(Part::Joined(pattern, None)),
             _ if !self.is_in(pattern) => self.add_reading(Part::Joined(pattern, graph), graph, parts),
-            P::Project { .. } | P::Union { .. } => nested.push((pattern, graph, None)),
-            _ => nested.extend(children.into_iter().map(|it| (it, graph, None))),
+            P::Project { .. } | P::Union { .. } => nested.push((pattern, graph, None, false)),
+            _ => nested.extend(children.into_iter().map(|it| (it, graph, None, false))),
         }
-        nested.extend(tests.into_iter().map(|it| (it, graph, None)));
+        nested.extend(tests.into_iter().map(|it| (it, graph, None, true)));
     }
 
     /// Adds a part that reads `graph`, unless that is the one in question.
@@ -242,8 +284,21 @@ impl<'a> Search<'a> {
         for part in parts.iter().filter(|part| matches!(part, Part::Joined(..))) {
             part.binds().iter().for_each(|it| _ = lacking.remove(it));
         }
-        let mut usable = Vec::new();
+        let (mut usable, mut is_read) = (Vec::new(), false);
         for &part in parts {
+            // Triples after the `GRAPH ?g` describe the graphs that it has found, and may describe other things too.
+            let describes = match part {
+                Part::Optional(..) => true,
+                Part::Joined(pattern, _) => {
+                    !self.is_tested && !matches!(pattern, GraphPattern::Values { .. })
+                }
+                _ => false,
+            };
+            is_read |= matches!(part, Part::Read(_));
+            if is_read && describes && part.binds().contains(&self.variable) {
+                lacking.extend(part.binds().into_iter().filter(|&it| it != self.variable));
+                continue;
+            }
             match part.reads().iter().any(|it| lacking.contains(it)) {
                 true => lacking.extend(part.binds().into_iter().filter(|&it| it != self.variable)),
                 false => usable.push((part, [part.binds(), part.reads()].concat(), false)),
@@ -261,7 +316,7 @@ impl<'a> Search<'a> {
     }
 }
 
-type Nested<'a> = (&'a GraphPattern, Graph<'a>, Option<&'a Expression>);
+type Nested<'a> = (&'a GraphPattern, Graph<'a>, Option<&'a Expression>, bool);
 
 /// The values that the `context` gives to `?g`, or tests it to be equal to, and that name no graph. `None` if it has none.
 fn named_in_vain(context: &[Part<'_>], variable: &Variable) -> Option<GraphPattern> {
@@ -296,6 +351,19 @@ fn none_passes(context: &[Part<'_>], variable: &Variable) -> Option<GraphPattern
         !(matches!(it, E::Less(..) | E::Greater(..)) && variables_of(it).into_iter().any(is_graph))
     });
     Some(filtered(pattern, vec![E::Not(E::Exists(filtered(graphs(variable), conditions).into()).into())]))
+}
+
+/// Has a solution if the `context` leads to no graph at all.
+fn nothing_found(context: &[Part<'_>], variable: &Variable) -> GraphPattern {
+    use {Expression as E, GraphPattern as P};
+    // A `BIND` may need the graph's name, unless one makes it.
+    let (all, is_made) =
+        (graphs(variable), context.iter().any(|it| matches!(it, Part::Bind(name, _) if *name == variable)));
+    let first = (!is_made).then_some(Part::Joined(&all, None));
+    let (pattern, conditions) =
+        without_graph(&Vec::from_iter(first.into_iter().chain(context.iter().copied())), variable);
+    let found = filtered(P::Join { left: pattern.into(), right: all.clone().into() }, conditions);
+    filtered(P::default(), vec![E::Not(E::Exists(found.into()).into())])
 }
 
 fn gives_values(context: &[Part<'_>], variable: &Variable) -> bool {
