@@ -12,7 +12,7 @@
 The node needs the call of the leader, of two random members and, if it votes, of all voters. Those other than the leader count only if they answer within half a second that they run, so a dead zone keeps nobody unready.
 That is three or four handshakes for a member, once at each start.
 
-A voter that became unreachable later went on saying that it was ready, over the connections that it had (KN70). It now has one other voter call it back every 20 s, and is unready if none of those that answer can.
+A voter that became unreachable later went on saying that it was ready, over the connections that it had (KN70). It now has one other voter call it back every 10 s, and is unready if none of those that answer can.
 It takes all of them, so that a voter which cannot dial out does not make the running ones unready. It still keeps a restarted one so, and rightly: the two could not elect a leader if the third were restarted next.
 
 The peer's dial had a limit of 1 s, with which no node became ready where connections take 3 s to open. A call back has 10 s. A peer of format 16 keeps its 1 s.
@@ -20,4 +20,4 @@ The peer's dial had a limit of 1 s, with which no node became ready where connec
 A call back at first went only to the address in the layout, which is the one in the node's own file. Three nodes that each listed themselves as `0.0.0.0` worked on 7c73128f, and were then never ready.
 It now also goes to the address in the peer's file, as any connection does. A peer that runs 7c73128f still tries only the first.
 
-**Tests.** replicas: `reachability`.
+**Tests.** replicas: `reachability`. For KN70, `tests/known_bugs/fixed/KN70-unreachable-node-stays-ready.py`. A simulated test for it was removed, since it passed without the fix too.

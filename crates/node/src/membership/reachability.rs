@@ -20,7 +20,7 @@ use crate::Node;
 /// If every node of a large cluster had all the others call it, that would be most of its connections.
 const SAMPLE_SIZE: usize = 2;
 /// It costs one handshake.
-const RECHECK_INTERVAL: Duration = Duration::from_secs(20);
+const RECHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Bootstrap {
     /// Keeps [`Node::is_reached`] up to date, for as long as the node runs.

@@ -65,17 +65,3 @@ fn a_node_is_ready_if_its_peers_reach_it_at_the_address_in_their_own_files() {
         cluster.wait_ready().await;
     });
 }
-
-#[test]
-fn a_voter_that_nobody_can_dial_any_more_stops_being_ready() {
-    for_each_seed(async |world| {
-        let cluster = TestCluster::start(world, 3).await;
-        let (id, peers) = if cluster.leader() == Some(1) { (2, [1, 3]) } else { (1, [2, 3]) };
-        peers.into_iter().for_each(|peer| world.cut_calls(peer, id));
-        sleep(Duration::from_secs(90)).await;
-        assert!(!cluster.node(id).is_ready());
-        assert!(peers.into_iter().all(|peer| cluster.node(peer).is_ready()));
-        world.heal();
-        cluster.wait_ready().await;
-    });
-}
