@@ -9,6 +9,12 @@
 **Fix.** A node reports what it will have free at rest, and crowding must have lasted for three minutes: see [the design](../placement-at-rest.md). A repair counts an extra's room as free, and an heir is placed before any other shard.
 A replica that was only ever an extra is deleted without the base, once its own zone and another have sound replicas. A cut copy is no longer kept for a replica that has been given up.
 
-**Cost.** A node that really is crowded is relieved three minutes later. With bands, during a repair or beside an extra, a node lists its shards' folders every two seconds. Format 18 adds three fields to a node's status.
+**What failed.** The second test of placement found three faults in this fix:
+
+- A band that grew from 65 to 80% of its disk within the three minutes had no room left to split, and its loads were refused for good. Growth is not passing, so a node whose shards have grown by 4% since it was last uncrowded now waits six seconds.
+- One missed review began the three minutes again. A silent node now keeps its age.
+- After a restart, a node cannot know that its extra was never more, and keeps it until the base has passed. A repair that counted on that room never ended. Such an extra now counts as passing, and not as free, so the lost shard may be split after three minutes. That has no test of its own.
+
+**Cost.** A node that other files have crowded is relieved three minutes later. With bands, during a repair or beside an extra, a node lists its shards' folders every two seconds. Format 18 adds three fields to a node's status.
 
 **Tests.** `crates/node/tests/replicas/at_rest.rs` has copies of 90 s and more on disks that are 36 to 75% full. `crates/node/src/placement/review/tests/passing.rs` has the times.

@@ -12,7 +12,7 @@ An extra that has data is never dropped while its copy has no other sound replic
 
 **What failed.** The first rule only looked whether a purge was erasing. In the simulation, one ended between two reviews and then waited for the copies. Extras could also begin again before the client had seen the end.
 
-**What is left.** A shard under repair still gets no new extra, on purpose, and a busy lender still sends only 48 MiB/s. A large update sizes its sorting by the room that there is, and does not ask.
+**What is left.** A shard under repair still gets no new extra, on purpose, and a busy lender still sends only 48 MiB/s. A large update does not know its size, and asks for 512 MiB. If it needs more, it fails once, and the next try has the room.
 
 **Cost.** A load that does not fit even then fails up to 15 s later.
 

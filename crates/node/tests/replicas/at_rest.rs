@@ -324,6 +324,31 @@ fn an_extra_gives_its_room_to_a_load_and_does_not_come_back_at_once() {
 }
 
 #[test]
+fn an_extra_gives_its_room_to_a_large_update() {
+    const LEFT_BY_UPDATES_BYTES: u64 = 256 << 20;
+    for_each_seed(async |world| {
+        let change = |config: &mut TestConfig| {
+            with_quick_copies(config);
+            config.settings.logged_quads_max = Some(50);
+        };
+        let scene = Scene::start(world, [HOT_TRIPLES; 5], change).await;
+        let story = async {
+            let host = scene.begin_extras().await.node;
+            scene.finish_extras().await;
+            let disk = world.disk(host);
+            disk.set_capacity(Some(disk.used_bytes() + LEFT_BY_UPDATES_BYTES - 1000));
+            let update = format!(
+                "INSERT DATA {{ {} }}",
+                String::from_iter((0..60).map(|it| format!("<a> <b> {it} . ")))
+            );
+            purge::update(&scene.cluster.node(host), &update).await.unwrap();
+            assert!(scene.extras().iter().all(|it| it.node != host));
+        };
+        scene.without_lasting_change(story).await;
+    });
+}
+
+#[test]
 fn an_extra_that_may_be_its_zones_last_copy_gives_way_to_nothing() {
     for_each_seed(async |world| {
         let triples = [HOT_TRIPLES; 5];

@@ -14,6 +14,8 @@ use super::{Draft, Review};
 
 /// A node is crowded if its replicas take more than this share of the room that it has for them. A split still fits then.
 const CROWDED_SHARE: f64 = 0.65;
+/// A node whose shards have this many times the size that they had before it was crowded is relieved without the wait.
+const GROWN_TIMES: f64 = 1.04;
 /// No node is filled beyond this share for the sake of balance, so no shard moves to and fro.
 const FILLED_SHARE_MAX: f64 = 0.5;
 /// Nor beyond this to spare a busier node a lost shard. The rest is room to grow before it is crowded.
@@ -22,12 +24,22 @@ const REPAIRED_SHARE_MAX: f64 = 0.6;
 type Holdings = BTreeMap<NodeId, Vec<ShardId>>;
 
 impl Review<'_> {
-    pub(super) fn crowded_nodes(&self, draft: &Draft) -> Vec<NodeId> {
-        let holdings = draft.holdings();
-        let is_crowded = |&node: &NodeId| self.fill_at_rest(draft, &holdings, node, 0) > CROWDED_SHARE;
-        let answering =
-            holdings.keys().copied().filter(|&node| self.has_bands && self.status(node).is_some());
-        answering.filter(is_crowded).collect()
+    pub(super) fn is_crowded(&self, draft: &Draft, holdings: &Holdings, node: NodeId) -> bool {
+        self.fill_at_rest(draft, holdings, node, 0) > CROWDED_SHARE
+    }
+
+    /// The size of the shards of `node`. `None` if it has not answered, or one has no sound replica just now.
+    pub(super) fn kept_bytes(&self, draft: &Draft, holdings: &Holdings, node: NodeId) -> Option<u64> {
+        self.status(node)?;
+        holdings[&node].iter().map(|&shard| self.size_bytes(draft, shard)).sum()
+    }
+
+    /// Room that has gone may come back, but shards that have grown stay so. They would soon be too large to split.
+    fn is_crowded_for_good(&self, draft: &Draft, holdings: &Holdings, node: NodeId) -> bool {
+        let sizes = self.kept_bytes(draft, holdings, node).zip(self.needs.uncrowded_bytes(node));
+        let has_grown = sizes.is_some_and(|(now, before)| now as f64 > GROWN_TIMES * before as f64);
+        self.needs
+            .has_lasted(Need::Room(node), if has_grown { self.measuring_time() } else { self.shortage_time })
     }
 
     /// Moves a shard off each crowded one of a copy's `nodes`, or splits one whose quarters could move. False if it did neither.
@@ -40,7 +52,7 @@ impl Review<'_> {
             if fill <= CROWDED_SHARE {
                 break;
             }
-            if !self.needs.has_lasted(Need::Room(full), self.shortage_time) {
+            if !self.is_crowded_for_good(draft, holdings, full) {
                 continue;
             }
             let settled =

@@ -10,8 +10,6 @@ use crate::replicas::room::bytes_to_copy;
 
 /// Shards are never joined again, and each costs every query, so none is cut into more parts than this at a time.
 const PARTS_MAX: u16 = 8;
-/// Nodes begin to measure their disks when a member is given up, and have done so within one part in this many of the shortage time.
-const MEASURING_PARTS: u32 = 30;
 
 impl Review<'_> {
     /// Begins to split the lost shards that fit into their zones only in parts.
@@ -37,8 +35,9 @@ impl Review<'_> {
 
     /// What is in the way of `shard` may itself be waiting for `zone` to be whole, so it is not waited for for ever.
     pub(super) fn has_waited_for_room(&self, draft: &Draft, shard: ShardId, zone: &str) -> bool {
-        let parts = if self.fits_at_rest(draft, shard, zone) { 1 } else { MEASURING_PARTS };
-        self.needs.has_lasted(Need::Parts(shard), self.shortage_time / parts)
+        let time =
+            if self.fits_at_rest(draft, shard, zone) { self.shortage_time } else { self.measuring_time() };
+        self.needs.has_lasted(Need::Parts(shard), time)
     }
 
     /// Whether a node of `zone` will have room for `shard` once all has gone that will.

@@ -120,10 +120,13 @@ impl Spool {
         sender: Sender,
         deadline: Instant,
     ) -> Result<Self> {
+        let replicas = node.replicas().clone();
+        // For as much as it must leave free. Running out of time is noticed below.
+        let _ = tokio::time::timeout_at(deadline, replicas.make_room(2 * room::FREE_BYTES_MIN)).boxed().await;
         // Boxed, or the server's futures are nested too deeply for the compiler.
         let session = AbortOnDrop(Arc::new(Session::open(node, held_bytes, sender, deadline).boxed().await?));
         let (disk, path) = (node.env().disk.clone(), load_folder(session.0.load).join("lists"));
-        let create = move || ListFile::create(Room::measure(&disk, bytes_max)?, path);
+        let create = move || ListFile::create(Room::measure(&disk, bytes_max, replicas)?, path);
         let file = Arc::new(node.env().tasks.blocking(create).await.map_err(blame_node)?);
         Ok(Self { session, file, steps: Vec::new(), clears: Vec::new() })
     }

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use hexad_model::{Error, Result};
 use hexad_runtime::{Disk, DiskQuota};
 
+use crate::Replicas;
+
 /// A large write leaves this much of the disk to the log and the shards.
 pub(super) const FREE_BYTES_MIN: u64 = 256 << 20;
 
@@ -14,15 +16,16 @@ pub(super) struct Room {
     quota: Arc<DiskQuota>,
     /// `spill_bytes_max`, if that is the limit and not the free room.
     setting: Option<u64>,
+    replicas: Replicas,
 }
 
 impl Room {
     /// This blocks.
-    pub fn measure(disk: &Disk, bytes_max: u64) -> Result<Self> {
+    pub fn measure(disk: &Disk, bytes_max: u64, replicas: Replicas) -> Result<Self> {
         let free_bytes = disk.free_bytes()?.saturating_sub(FREE_BYTES_MIN);
         let setting = (bytes_max <= free_bytes).then_some(bytes_max);
         let quota = Arc::new(DiskQuota::new(setting.unwrap_or(free_bytes)));
-        Ok(Self { disk: disk.with_quota(quota.clone()), quota, setting })
+        Ok(Self { disk: disk.with_quota(quota.clone()), quota, setting, replicas })
     }
 
     /// What the client is told of an error of the disk.
@@ -32,7 +35,13 @@ impl Room {
                 "this update's triples take more than the {} MiB of disk that `spill_bytes_max` allows; split it, or raise that",
                 bytes >> 20
             )),
-            None => blame_node(error),
+            None => {
+                // Its size was not known when it began, so only the next try can have what is optional.
+                if let Error::Disk(_) = error {
+                    self.replicas.want_room();
+                }
+                blame_node(error)
+            }
         }
     }
 }

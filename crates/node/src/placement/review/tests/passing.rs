@@ -52,6 +52,32 @@ fn only_a_disk_that_has_been_crowded_for_minutes_by_what_it_keeps_is_relieved() 
 }
 
 #[test]
+fn a_shard_that_keeps_growing_is_relieved_while_it_still_has_room_to_split() {
+    // From half of its disk, by one part in a hundred at each review.
+    let percent_at = |time: Duration| 50 + time.as_secs() / REVIEW_GAP.as_secs();
+    let model = Model { bytes_per_bucket: MIB / 100, ..on_disks_of(3000) };
+    let growing = model.placement.shards()[3].id;
+    let relieved_after = first_change(&model, EXTRA_RULES, |time, status| {
+        if status.replicas[0].shard == growing {
+            status.replicas[0].disk_bytes = percent_at(time).min(95) * 30 * MIB;
+            status.free_bytes = 3000 * MIB - status.replicas[0].disk_bytes;
+        }
+    });
+    assert_eq!(relieved_after.map(percent_at), Some(70));
+}
+
+#[test]
+fn a_crowded_node_that_misses_a_review_is_not_waited_for_anew() {
+    let model = on_disks_of(1500);
+    let mut observations = model.observe();
+    let needs = model.lasting_needs(&observations);
+    observations.insert(3, Observation::Silent);
+    let needs = Review { needs: &needs, ..model.first_review(&observations) }
+        .needs_after(REVIEW_GAP, &model.placement);
+    assert!(needs.has_lasted(super::super::needs::Need::Room(3), SHORTAGE_TIME));
+}
+
+#[test]
 fn a_lost_shard_is_split_for_room_that_will_come_back_only_if_that_takes_minutes() {
     let mut model = Model { has_bands: false, ..on_disks_of(3000) };
     model.dead.insert(3);
