@@ -51,7 +51,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [Hedged calls](hedged-calls.md): a stand-in for each call that is late
 - [Waves: a call is judged by those made with it](waves.md)
 - [A query says what it waited for](waits.md)
-- [Which terms are sent to a `SERVICE`](terms-sent-to-a-service.md)
+- [Which terms are sent to a `SERVICE`](terms-sent-to-a-service.md), and [for which forms of a pattern](forms-sent-to-a-service.md)
 - [Exchange](exchange.md): stages that do not overlap; and [cells](cells.md): one message for each machine
 - [Join order](join-order.md), against a forward pipeline and full semijoin reduction
 - [Closures](closures.md), [cycles](cycles.md), and [spilling what is not rows](spilling-the-rest.md)

@@ -27,6 +27,7 @@ Each of these has a twin: a history in which every byte and every message that t
 
 - **KN3 with a disk that is only slow, and KN4 with both files lost.** The member holds no copy of the write, only its number, so with every voter's disk old no copy is left. The notes turn some such losses into a wait. To wait longer than 0.1 s for them would slow every read on a slow disk,
   and to take lost notes for a doubt would hold a whole start up for two files that hold no data. Both would guard only against a loss that has already happened.
+  That is true of the first promise. But the page of promises excuses only a stalled or slow disk from remembering, so KN4 stays a known issue.
 - **KN22.** With one disk or one zone, the loss of that disk leaves no copy. The first promise is about zones that fail apart.
 - **KN70, the first half.** A restarted voter stays unready beside one that cannot dial out. It serves, and no promise says that it is ready. If it said so, a rolling restart would stop the third voter next, and those two could not elect a leader.
 - **KN73.** With the leader's limit on open files lowered to 3, writes at another node stopped for 0.8 s while it handed over, and none failed in 20 s. With a follower's, none took over 0.4 s.
