@@ -744,11 +744,11 @@ And seed 24 gave the clients no more than the 50 answers that a run must have, s
 
 These tests of `federation` demanded forms that [real stores answer wrongly](forms-sent-to-a-service.md), and now demand the new ones as exactly:
 
-- `values_are_sent_only_where_putting_them_into_the_pattern_changes_nothing` expects no values for five patterns with `*`, `+` or `?`, and has four more patterns.
+- `values_are_sent_only_where_putting_them_into_the_pattern_changes_nothing` expects no values for five patterns with `*`, `+` or `?`, and has more patterns.
 - `values_that_endpoints_misread_are_not_sent` expected `UNDEF`, and now expects neither `VALUES` nor a filter.
-- The test of long strings expects a filter on their text. `silent_does_not_hide_that_an_endpoint_refuses_a_few_long_values` sends a long IRI, so that its request still has `VALUES`.
-- `a_typed_literal_is_never_sent_as_a_binding` forbids a filter on `STR`, where it forbade any, since a label now comes with `isLiteral`.
+- The test of long strings expects a filter on their text. `silent_does_not_hide_that_an_endpoint_refuses_a_few_long_values` sends a long IRI, so that its request still has `VALUES`, and then the long string.
+- `a_typed_literal_is_never_sent_as_a_binding` allows the one filter `isLiteral`, which a label now comes with.
 - The endpoint of `the_single_request_for_blank_nodes_is_the_same_from_every_node` gives the subject back, since a solution without it is an error.
 
-The differential tests' model of missing sources had the product's list of spellings. It is exact for a `GRAPH ?g` that nothing else decides, and for the forms of `refills.rs`. For other clauses with such a variable it accepts either outcome, which is weaker than before; `missing_sources.txt` has those cases.
-It is stricter about an unused `USING`, and about a graph that a delete has emptied. Nobody else has checked these changes yet.
+The differential tests' model of missing sources still demands a refusal for every missing graph that the text names. Where other parts of a clause decide a `GRAPH ?g`, it now also accepts a refusal, since it does not evaluate them; `missing_sources.txt` has those cases.
+It is stricter about an unused `USING`, and about a graph that a delete has emptied. Somebody who did not change them found three of the tests and the model weaker. They were tightened as that reader asked, except that the model does not evaluate `?g`, and were not read again.

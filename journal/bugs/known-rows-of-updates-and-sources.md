@@ -4,15 +4,11 @@ These rows of the list of known faults of 14e1b461 were read again, with the cod
 
 ## No fix is possible
 
-In each, hexad gets the same bytes in the accident as in a request that it must carry out.
+hexad gets the same bytes in the accident as in a request that it must carry out.
 
 | row | the two cases |
 | --- | --- |
-| KN10: a `LOAD` of a document that its source has cut and ended properly | [The headers and the body](J31-source-that-cuts-its-answer.md) are those of a whole, smaller document. A count would need the query, which a URL need not show, and counts solutions and not triples. |
-| KN11: `hexad update "$(producer)"`, cut between two operations | The command starts after the producer has ended, with [the same arguments](J13-cut-pipe-commits-its-drop.md) as a typed `DROP`. |
 | KN27: a proxy repeats a write that has no key | Two equal requests from a client look the same, and each must apply. A proxy's own 503 never reaches hexad. |
-| KN30: a `SERVICE` that cuts by time or bytes, and ends properly without a sign | Its answer is that of an endpoint with less data. Asking again cannot tell it from data that changes. |
-| KN56: `peers.key` reaches a stranger who has taken over a member during the upgrade from format 15 | Without certificates, members of that format share no secret, so whatever the real one can send, the stranger can too. |
 
 ## They break no promise
 
@@ -33,6 +29,10 @@ Joining by value in the call would hold only for variables that are sent, so the
 
 | row | what is left |
 | --- | --- |
+| KN10: a `LOAD` of a document that its source has cut and ended properly | The cut [cannot be seen](J31-source-that-cuts-its-answer.md). But a tester pointed out that the check of `--replace` against shrinking would stop most losses. That was not tried. |
+| KN11: `hexad update "$(producer)"`, cut between two operations | It has the arguments of a typed `DROP`. Demanding a flag for both [was tried before](J13-cut-pipe-commits-its-drop.md), and not adopted. |
+| KN30: a `SERVICE` that cuts by time or bytes without a sign | We held it to be beyond a fix. A tester refuted that: a `COUNT` of every answer would show it, at the cost of a second evaluation and of needless refusals. That was not tried. |
+| KN56: `peers.key` reaches a stranger who has taken over a member during the upgrade from format 15 | A tester refuted our argument here too: the upgrade could demand that the key is installed by hand. That was not tried. |
 | KN30, for a cap of one solution | It could be probed like any other cap, at a second request for every look-up. That was not tried. |
 | KN35: a computed name of another store's special graph | A query gets the standard's answer, and not the promised 400. An update that removes triples is now refused, since [that graph is a missing source](CL1-sources-of-a-graph-variable.md). |
 | KN47, KN48, KN52 | No new fix was begun. They lie in the log's checks of conflicts and turns. |

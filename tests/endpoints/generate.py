@@ -74,6 +74,7 @@ class Patterns:
     def condition(self) -> str:
         name = self.random.choice(self.nodes + self.values * 2)
         return self.random.choice([
+            f"{name} = 5", f"{name} = {NODES[2]}",
             f"isIRI({name})", f"{name} != {NODES[1]}", f"isNumeric({name}) && {name} > 0", f"LANG({name}) = 'en'", f"BOUND({name})",
             f"!BOUND({name})", f"STRLEN(STR({name})) < 12", f"{name} IN ({NODES[0]}, {NODES[2]}, {NODES[3]})",
         ])

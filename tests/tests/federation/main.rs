@@ -491,6 +491,13 @@ fn values_are_sent_only_where_putting_them_into_the_pattern_changes_nothing() {
         ("?s <p>/(^<q>|<r>) ?o", true),
         ("?s <p> ?o GRAPH <g> { ?o <q> ?x }", true),
         ("?s <p> ?s", false),
+        ("?s <p>/<q>/^<p> ?s", false),
+        ("?s <p>/<q> ?o . ?s <r>/<q> ?x", true),
+        ("?s <p>+ ?o", true),
+        ("?o <p>+ ?s OPTIONAL { ?o <q> ?x }", true),
+        ("?s <p>+ ?o . ?o <q> ?x", false),
+        ("?s <p> ?o OPTIONAL { ?s <q> ?x } FILTER(?x = 5)", false),
+        ("?s <p> ?o OPTIONAL { ?s <q> ?x } OPTIONAL { ?x <q> ?o }", false),
         ("?s <p> ?o { ?o <q> ?x } UNION { ?o <r> ?x }", false),
         ("?s <p> ?o FILTER(LANG(?o) = 'en') BIND(STR(?o) AS ?text)", true),
         ("?s <p>+/^<q> ?o", false),
@@ -657,6 +664,10 @@ fn silent_does_not_hide_that_an_endpoint_refuses_a_few_long_values() {
         let reply = cluster.query(1, &query);
         assert!(reply.status == 400 && reply.text().contains("answers without them"), "{}", reply.text());
     }
+    // A long string goes in a filter.
+    let service = format!("SERVICE SILENT <{web}/short-values> {{ ?t <p> ?o }}");
+    let reply = cluster.query(1, &format!("ASK {{ VALUES ?o {{ '{}' }} {service} }}", "ACGT".repeat(1000)));
+    assert!(reply.status == 400 && reply.text().contains("answers without them"), "{}", reply.text());
 }
 
 #[test]
@@ -668,10 +679,11 @@ fn a_long_string_is_sent_as_text_and_no_union_mixes_iris_with_literals() {
     });
     let cluster = with_lower_case_tags(&web).set("http.services", &format!("['{web}/']")).start();
     let long = "x".repeat(256);
-    cluster.update(1, &format!("INSERT DATA {{ <a> <p> '{long}', 'b'@en, <urn:c>, <urn:d> }}")).ok();
+    cluster.update(1, &format!("INSERT DATA {{ <a> <p> '{long}', 'b'@en, 'c'@en, <urn:c>, <urn:d> }}")).ok();
     cluster.query(1, &format!("SELECT * {{ ?s <p> ?o SERVICE <{web}/> {{ ?t <p> ?o }} }}")).ok();
     let sent: Vec<String> = received.try_iter().collect();
     assert!(!sent.iter().any(|query| query.contains("UNION") && query.contains("<urn:c>")), "{sent:?}");
+    assert!(sent.iter().any(|query| query.contains("UNION")), "{sent:?}");
     let with_long = Vec::from_iter(sent.iter().filter(|query| query.contains(&long)));
     assert!(matches!(with_long[..], [only] if only.contains("STR(") && !only.contains("VALUES")), "{sent:?}");
 }
@@ -715,7 +727,11 @@ fn a_typed_literal_is_never_sent_as_a_binding() {
         cluster.query(1, &format!("SELECT * {{ {values} SERVICE <{web}/> {{ ?t ?n ?label }} }}")).ok();
         let sent = received.try_recv().unwrap();
         assert!(sent.contains(r#"(0 "a"@en)"#) && !sent.contains("^^"), "{sent}");
-        assert!(filter.map_or(!sent.contains("STR("), |filter| sent.contains(filter)), "{sent}");
+        assert!(
+            filter.map_or(!sent.replace("FILTER(isLiteral(?label))", "").contains("FILTER"), |filter| sent
+                .contains(filter)),
+            "{sent}"
+        );
     }
 }
 

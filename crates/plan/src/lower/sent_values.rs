@@ -6,9 +6,10 @@
 //! The pattern must also be of a form that real stores then answer rightly, which `tests/endpoints` tries at random. See
 //! journal/forms-sent-to-a-service.md.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
+use std::ptr;
 
-use hexad_sparql::operands;
+use hexad_sparql::{has_zero_steps, operands};
 use oxrdf::Variable;
 use spargebra::algebra::{Expression, Function, GraphPattern, PropertyPathExpression as Path};
 use spargebra::term::{TermPattern, TriplePattern};
@@ -18,7 +19,7 @@ use super::in_scope;
 type Variables = BTreeSet<Variable>;
 
 pub(super) fn taking_values(pattern: &GraphPattern) -> Variables {
-    let mut found = Found::default();
+    let mut found = Found { free_path: free_path(pattern), ..Found::default() };
     match found.certain_in(pattern) {
         // Once it is sent values, rdflib drops the repeated solutions of a pattern that joins groups.
         Some(certain) if !(found.joins_groups && found.may_repeat) => &certain - &found.barred,
@@ -28,28 +29,25 @@ pub(super) fn taking_values(pattern: &GraphPattern) -> Variables {
 
 /// What the parts of a pattern have shown so far.
 #[derive(Default)]
-struct Found {
+struct Found<'a> {
+    free_path: Option<&'a GraphPattern>,
     barred: Variables,
     joins_groups: bool,
     may_repeat: bool,
-    has_union: bool,
 }
 
-impl Found {
+impl Found<'_> {
     /// The variables that every solution binds. `None` if the pattern must be evaluated as a whole.
     fn certain_in(&mut self, pattern: &GraphPattern) -> Option<Variables> {
         use GraphPattern as P;
         Some(match pattern {
             P::Bgp { patterns } => {
-                for TriplePattern { subject, object, .. } in patterns {
-                    // A sequence of properties has become triples with blank nodes.
-                    self.may_repeat |=
-                        [subject, object].iter().any(|it| matches!(it, TermPattern::BlankNode(_)));
-                    self.bar_loop(subject, object);
-                }
+                self.note_triples(patterns);
                 Variables::from_iter(in_scope(pattern))
             }
-            P::Path { subject, path, object } if !has_closure(path) => {
+            P::Path { subject, path, object }
+                if !has_closure(path) || self.free_path.is_some_and(|it| ptr::eq(it, pattern)) =>
+            {
                 self.bar_loop(subject, object);
                 self.may_repeat = true;
                 Variables::from_iter(in_scope(pattern))
@@ -59,21 +57,26 @@ impl Found {
                 &self.certain_in(left)? | &self.certain_in(right)?
             }
             P::Union { left, right } => {
-                (self.may_repeat, self.has_union) = (true, true);
+                self.may_repeat = true;
                 &self.certain_in(left)? & &self.certain_in(right)?
             }
             P::Graph { inner, .. } => self.certain_in(inner)?,
             P::LeftJoin { left, right, expression } => {
                 let (certain, _) = (self.certain_in(left)?, self.certain_in(right)?);
-                self.barred.extend(in_scope(right).into_iter().filter(|it| !certain.contains(it)));
+                let optional = &Variables::from_iter(in_scope(right)) - &certain;
+                // With values, Virtuoso can pass over a part whose variable the solution so far may lack.
+                if in_scope(left).iter().any(|it| optional.contains(it)) {
+                    return None;
+                }
+                self.barred.extend(optional);
                 expression.iter().try_for_each(|it| bar_read(it, &mut self.barred))?;
                 certain
             }
             P::Filter { inner, expr } => {
                 let (certain, mut read) = (self.certain_in(inner)?, Variables::new());
                 bar_read(expr, &mut read)?;
-                // Whether Virtuoso applies it to a branch that lacks its variable depends on what else it is sent.
-                if self.has_union && !read.is_subset(&certain) {
+                // What Virtuoso does with it for a solution that lacks its variable depends on what else it is sent.
+                if !read.is_subset(&certain) {
                     return None;
                 }
                 self.barred.extend(read);
@@ -87,6 +90,21 @@ impl Found {
         })
     }
 
+    /// A sequence of properties has become a chain of triples with blank nodes between them.
+    fn note_triples(&mut self, triples: &[TriplePattern]) {
+        let mut starts = HashMap::new();
+        for TriplePattern { subject, object, .. } in triples {
+            self.may_repeat |= [subject, object].iter().any(|it| matches!(it, TermPattern::BlankNode(_)));
+            let [from, to] = [subject, object].map(|end| starts.get(end).copied().unwrap_or(end));
+            self.bar_loop(from, to);
+            for (end, start) in [(subject, to), (object, from)] {
+                if matches!(end, TermPattern::BlankNode(_)) {
+                    starts.entry(end).or_insert(start);
+                }
+            }
+        }
+    }
+
     /// Virtuoso can forget that both ends must be the same once it is sent values for them.
     fn bar_loop(&mut self, subject: &TermPattern, object: &TermPattern) {
         if let TermPattern::Variable(variable) = subject
@@ -94,6 +112,23 @@ impl Found {
         {
             self.barred.insert(variable.clone());
         }
+    }
+}
+
+/// The path of a pattern such as `?c :sub+ ?p`, of which nothing else must match. Virtuoso refuses that without values.
+fn free_path(pattern: &GraphPattern) -> Option<&GraphPattern> {
+    use GraphPattern as P;
+    match pattern {
+        P::Path {
+            subject: TermPattern::Variable(_),
+            path: Path::OneOrMore(step),
+            object: TermPattern::Variable(_),
+        } => (!has_zero_steps(step)).then_some(pattern),
+        P::LeftJoin { left: inner, .. }
+        | P::Filter { inner, .. }
+        | P::Extend { inner, .. }
+        | P::Graph { inner, .. } => free_path(inner),
+        _ => None,
     }
 }
 

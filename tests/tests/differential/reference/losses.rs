@@ -161,17 +161,14 @@ impl Losses {
         };
         for variable in clause.variables.iter().filter(|&it| !written.contains(&&it.clone().into())) {
             named.extend(using_named.into_iter().flatten().cloned());
+            named.extend(clause.given.iter().filter(|it| it.0 == *variable).map(|it| it.1.clone()));
             let text = pattern.to_string();
             let count = |text: &str, word: &str| text.matches(word).count();
-            match listed_for(variable, pattern) {
-                None if !has_named_graph && using_named.is_none() && text.contains("UNION") => {
-                    self.doubt = Some(Doubt::VariableSource)
-                }
-                Some(iris) => named.extend(iris),
-                None if count(&text, &variable.to_string()) == count(&text, &format!("GRAPH {variable}")) => {
-                    self.lacks_source |= !has_named_graph
-                }
-                None => self.doubt = Some(Doubt::VariableSource),
+            let is_free = count(&text, &variable.to_string()) == count(&text, &format!("GRAPH {variable}"));
+            if is_free && (has_named_graph || using_named.is_some() || !text.contains("UNION")) {
+                self.lacks_source |= !has_named_graph;
+            } else if !only_lists(variable, pattern) {
+                self.doubt = Some(Doubt::VariableSource);
             }
         }
         for iri in named {
@@ -210,31 +207,31 @@ impl Losses {
     }
 }
 
-/// The names that a clause gives to `variable`, if it is no more than `GRAPH ?g { triples }` and one list of them.
-fn listed_for(variable: &Variable, clause: &GraphPattern) -> Option<Vec<NamedNode>> {
+/// Whether a clause is no more than `GRAPH ?g { triples }` and one list of names for `?g`.
+fn only_lists(variable: &Variable, clause: &GraphPattern) -> bool {
     use {Expression as E, GraphPattern as P};
     let is_read = |it: &P| matches!(it, P::Graph { name, inner } if *name == variable.clone().into() && matches!(**inner, P::Bgp { .. }));
-    let iri = |it: &E| if let E::NamedNode(iri) = it { Some(iri.clone()) } else { None };
+    let (is_iri, is_variable) =
+        (|it: &E| matches!(it, E::NamedNode(_)), |it: &E| *it == variable.clone().into());
     match clause {
         P::Filter { expr, inner } if is_read(inner) => match expr {
-            E::Equal(left, right) if **left == variable.clone().into() => Some(vec![iri(right)?]),
-            E::In(left, list) if **left == variable.clone().into() && !list.is_empty() => {
-                list.iter().map(iri).collect()
-            }
-            _ => None,
+            E::Equal(left, right) => is_variable(left) && is_iri(right),
+            E::In(left, list) => is_variable(left) && !list.is_empty() && list.iter().all(is_iri),
+            _ => false,
         },
         P::Join { left, right } if is_read(right) => match &**left {
-            P::Extend { inner, variable: name, expression }
-                if name == variable && **inner == P::default() =>
-            {
-                Some(vec![iri(expression)?])
+            P::Extend { inner, variable: name, expression } => {
+                name == variable && **inner == P::default() && is_iri(expression)
             }
-            P::Values { variables, bindings } if *variables == [variable.clone()] => {
-                bindings.iter().map(|row| row[0].clone().map(Term::from)?.try_into().ok()).collect()
+            P::Values { variables, bindings } => {
+                *variables == [variable.clone()]
+                    && bindings
+                        .iter()
+                        .all(|row| matches!(row[0].clone().map(Term::from), Some(Term::NamedNode(_))))
             }
-            _ => None,
+            _ => false,
         },
-        _ => None,
+        _ => false,
     }
 }
 
@@ -266,6 +263,8 @@ struct Clause {
     /// What follows `GRAPH`.
     named: Vec<NamedNode>,
     variables: Vec<Variable>,
+    /// By `VALUES`, `BIND`, `=` or `IN`.
+    given: Vec<(Variable, NamedNode)>,
 }
 
 impl Clause {
@@ -300,11 +299,18 @@ impl Clause {
                 self.expression(expr);
                 self.pattern(inner);
             }
-            P::Extend { inner, expression, .. } => {
+            P::Extend { inner, variable, expression } => {
+                self.give(&variable.clone().into(), expression);
                 self.expression(expression);
                 self.pattern(inner);
             }
-            P::Values { .. } => {}
+            P::Values { variables, bindings } => {
+                for (variable, value) in bindings.iter().flat_map(|row| variables.iter().zip(row)) {
+                    if let Some(Term::NamedNode(iri)) = value.clone().map(Term::from) {
+                        self.given.push((variable.clone(), iri));
+                    }
+                }
+            }
             P::OrderBy { inner, expression } => {
                 for OrderExpression::Asc(key) | OrderExpression::Desc(key) in expression {
                     self.expression(key);
@@ -334,8 +340,16 @@ impl Clause {
         let operands: Vec<&Expression> = match expression {
             E::NamedNode(_) | E::Literal(_) | E::Variable(_) | E::Bound(_) => return,
             E::Exists(pattern) => return self.pattern(pattern),
-            E::In(a, list) => list.iter().chain([&**a]).collect(),
-            E::Equal(a, b) | E::Or(a, b) | E::And(a, b) | E::SameTerm(a, b) => vec![a, b],
+            E::Equal(a, b) => {
+                self.give(a, b);
+                self.give(b, a);
+                vec![a, b]
+            }
+            E::In(a, list) => {
+                list.iter().for_each(|it| self.give(a, it));
+                list.iter().chain([&**a]).collect()
+            }
+            E::Or(a, b) | E::And(a, b) | E::SameTerm(a, b) => vec![a, b],
             E::Greater(a, b) | E::GreaterOrEqual(a, b) | E::Less(a, b) | E::LessOrEqual(a, b) => vec![a, b],
             E::Add(a, b) | E::Subtract(a, b) | E::Multiply(a, b) | E::Divide(a, b) => vec![a, b],
             E::UnaryPlus(a) | E::UnaryMinus(a) | E::Not(a) => vec![a],
@@ -343,5 +357,11 @@ impl Clause {
             E::Coalesce(list) | E::FunctionCall(_, list) => list.iter().collect(),
         };
         operands.into_iter().for_each(|it| self.expression(it));
+    }
+
+    fn give(&mut self, variable: &Expression, value: &Expression) {
+        if let (Expression::Variable(variable), Expression::NamedNode(iri)) = (variable, value) {
+            self.given.push((variable.clone(), iri.clone()));
+        }
     }
 }
