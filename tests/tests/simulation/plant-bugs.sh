@@ -58,11 +58,11 @@ take_ids_from_before_an_erasure() {
 }
 
 keep_erased_ids_for_writes() {
-    replace crates/node/src/write/cache.rs 'found_since >= erased_at' 'found_since >= erased_at || true'
+    replace crates/node/src/write/cache.rs '!purge.outdates(' 'true || !purge.outdates('
 }
 
 keep_erased_ids_for_queries() {
-    replace crates/exec/src/engine/constants.rs 'if known_by < erased_at' 'if known_by < erased_at && false'
+    replace crates/exec/src/engine/constants.rs 'if layout.purge.outdates(' 'if false && layout.purge.outdates('
 }
 
 give_a_term_two_ids_in_one_query() {
