@@ -70,10 +70,23 @@ fn folder(cluster: &Cluster, node: u32) -> PathBuf {
 }
 
 fn on_disk(cluster: &Cluster, node: u32) -> String {
-    hexad_tests::contents(&folder(cluster, node))
-        .into_values()
-        .map(|it| String::from_utf8_lossy(&it).into_owned())
-        .collect()
+    text_below(&folder(cluster, node))
+}
+
+/// A node that runs replaces its small files, so their drafts may go while they are listed.
+fn text_below(path: &std::path::Path) -> String {
+    if path.is_dir() {
+        return std::fs::read_dir(path).unwrap().map(|entry| text_below(&entry.unwrap().path())).collect();
+    }
+    match std::fs::read(path) {
+        Err(error)
+            if error.kind() == std::io::ErrorKind::NotFound
+                && path.extension().is_some_and(|it| it == "tmp") =>
+        {
+            String::new()
+        }
+        bytes => String::from_utf8_lossy(&bytes.unwrap()).into_owned(),
+    }
 }
 
 /// Runs `work` with another token.
