@@ -10,18 +10,18 @@ Where a row or a part of it has no test, it says so.
 
 | issue | bugs | tests and accounts |
 | --- | --- | --- |
-| A delete against a missing graph can still empty another one. | the rest of SV2 | `one-of-two-computed-sources.py`. [CL1-sources-of-a-graph-variable](CL1-sources-of-a-graph-variable.md) |
-| A cut release can replace a whole graph. | KN9, KN10, KN11 | `put-of-a-cut-release.py`, and none for the other two. [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md), [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
-| A delete that compares language tags can remove too much. | KN19 | None: nobody has written one. [language-tags-in-deletes](../language-tags-in-deletes.md) |
+| A delete against a missing graph can still empty another one. | the rest of SV2 | `one-of-two-computed-sources.py`, `SV2-graph-variable-that-a-subquery-renames.py`, and none for the `EXISTS`. [CL1-sources-of-a-graph-variable](CL1-sources-of-a-graph-variable.md) |
+| A cut release can replace a whole graph. | KN9, KN10, KN11 | `put-of-a-cut-release.py`, `KN10-load-of-a-cut-release.py`, `KN11-argument-cut-after-its-drop.py`. A fix of the last must also change `fixed/J13-argument-that-was-cut.py`, which reverts such an update. [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md), [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
+| A delete that compares language tags can remove too much. | KN19 | `KN19-delete-spares-no-tag-in-capitals.py`. [language-tags-in-deletes](../language-tags-in-deletes.md) |
 | A dump can displace the last good one. | the rest of KN16 | `KN16-dump-after-a-delete.py`. [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md) |
-| A load can store wrong values and still succeed. | KN36, and a lead | `KN36-lines-of-an-unclosed-literal.py`, and none for the timestamp. [J32-bad-input-is-stored](J32-bad-input-is-stored.md) |
+| A load can store wrong values and still succeed. | KN36, and a lead | `KN36-lines-of-an-unclosed-literal.py`, `infinite-timestamp.py`. [J32-bad-input-is-stored](J32-bad-input-is-stored.md) |
 | A join with a `SERVICE` at Virtuoso can still lose or invent rows. | SV6, KN28 | None, since it needs Virtuoso. [forms-sent-to-a-service](../forms-sent-to-a-service.md) |
 | A `SERVICE` that cuts its answer can be taken for whole. | KN30 | `endpoint-with-a-cap-of-one.py`. [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
 | A stored name of another store's special graph reads as empty. | KN35 | `J30-stored-name-of-a-special-graph.py`. [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
 | Validation does not follow `owl:imports`. | the rest of US3 | `imported-shapes-are-not-checked.py`. [US2-unchecked-data-conforms](US2-unchecked-data-conforms.md) |
 | A search can miss texts. | KN37, KN38 | `field-in-capitals.py`. KN38 has none, since it is known only from reading. [search-cuts-long-words](search-cuts-long-words.md) |
-| Answers can change across an upgrade without a word. | KN39, KN40 | None: nobody has written one. [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md) |
-| JSON-LD departs from its specification in two cases. | KN41 | None: nobody has written one. [json-ld-whole](../json-ld-whole.md) |
+| Answers can change across an upgrade without a word. | KN39, KN40 | `KN39-search-before-the-upgrade.py`, and none for the pages. [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md) |
+| JSON-LD departs from its specification in two cases. | KN41 | `KN41-json-ld-follows-propagate-in-an-array.py`, and none for the digits. [json-ld-whole](../json-ld-whole.md) |
 | A write can be applied twice despite its `Idempotency-Key`. | KN26, the rest of KN25 | None: nobody has written one. [KN25-keys-in-backups](KN25-keys-in-backups.md), [workbench-sends-an-update-twice](workbench-sends-an-update-twice.md) |
 | A keyed write can be applied after its repeat got a 403. | SV5 | `SV5-keyed-403-for-graphs.py` |
 | A node can forget a commit that it has shown. | KN4 | None: it is known only from reading. [J7-members-forget-what-they-showed](J7-members-forget-what-they-showed.md) |
@@ -33,8 +33,8 @@ Where a row or a part of it has no test, it says so.
 | issue | bugs | tests and accounts |
 | --- | --- | --- |
 | The upgrade from format 15 can send `peers.key` in clear. | KN56 | None: it is known only from reading. [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
-| A large update can store erased text again after a purge. | KN47 | None: nobody has written one for what is left. [R6-delete-stores-erased-text](R6-delete-stores-erased-text.md) |
-| A token that is limited to graphs can notice hidden writes. | KN48, KN49 | None: both are known only from reading. [S18-conflicts-with-hidden-writes](S18-conflicts-with-hidden-writes.md), [KN32-what-reasoning-and-the-schema-leave-out](KN32-what-reasoning-and-the-schema-leave-out.md) |
+| A large update can store erased text again after a purge. | KN47 | `KN47-delete-from-many-graphs-stores-an-erased-name.py`, and none for the other cases. [R6-delete-stores-erased-text](R6-delete-stores-erased-text.md) |
+| A token that is limited to graphs can notice hidden writes. | KN48, KN49 | `KN48-conflict-with-a-load-of-many-hidden-graphs.py`. KN49 is known only from reading. [S18-conflicts-with-hidden-writes](S18-conflicts-with-hidden-writes.md), [KN32-what-reasoning-and-the-schema-leave-out](KN32-what-reasoning-and-the-schema-leave-out.md) |
 | The audit can lack the last moment before a fault. | the rest of KN21 | None: nobody has written one. [audit-kept-like-data](../audit-kept-like-data.md) |
 | The audit's records can have only one copy. | no id | None: it is known only from reading. [audit-kept-like-data](../audit-kept-like-data.md) |
 | A foreign web page can time a query on a cluster without tokens. | KN59 | None: it is known only from reading. [m7-any-web-page-reads](m7-any-web-page-reads.md) |
