@@ -20,7 +20,7 @@ Files with two names count twice, as after a split. So the figure at rest may on
 
 The leader keeps the age of each need, and a new leader starts at zero. Nodes could have kept it through a change of leader, but no node knows that its shard is large beside the others, and a delay harms nothing.
 
-Two splits do not wait. A shard that is larger than `shard_bytes_max` is measured by the listed runs of its smallest replica, which nothing passing adds to. A lost shard that fits no node even at rest is split within seconds, since its zone counts for no write meanwhile.
+Two splits do not wait. A shard that is larger than `shard_bytes_max` is measured by the listed runs of its smallest replica, to which only a merge on all replicas at once can add. A lost shard that fits no node even at rest is split within seconds, since its zone counts for no write meanwhile.
 If it would fit at rest, the leader waits, but only for the three minutes: a retired folder may itself be waiting for the zone to be whole.
 
 ## Extras

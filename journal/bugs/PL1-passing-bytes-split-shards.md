@@ -11,9 +11,9 @@ A replica that was only ever an extra is deleted without the base, once its own 
 
 **What failed.** The second test of placement found three faults in this fix:
 
-- A band that grew from 65 to 80% of its disk within the three minutes had no room left to split, and its loads were refused for good. Growth is not passing, so a node whose shards have grown by 4% since it was last uncrowded now waits six seconds.
+- A band that grew from 65 to 80% of its disk within the three minutes had no room left to split, and its loads were refused for good. Growth is not passing, so a node whose shards have grown by 4% since it was last uncrowded now waits six seconds. A merge adds to a store while it runs, so one on all replicas of a nearly crowded shard can pass for growth. And a node keeps a shard that has split or moved for `query_time_max`, so loads that go on can still be refused until then.
 - One missed review began the three minutes again. A silent node now keeps its age.
-- After a restart, a node cannot know that its extra was never more, and keeps it until the base has passed. A repair that counted on that room never ended. Such an extra now counts as passing, and not as free, so the lost shard may be split after three minutes. That has no test of its own.
+- After a restart, a node cannot know that its extra was never more, and keeps it until the base has passed. A repair that counted on that room never ended. Such an extra now counts as kept, so the lost shard may be split for good, as before. That has no test of its own.
 
 **Cost.** A node that other files have crowded is relieved three minutes later. With bands, during a repair or beside an extra, a node lists its shards' folders every two seconds. Format 18 adds three fields to a node's status.
 

@@ -111,6 +111,7 @@ impl Replicas {
                 .is_some_and(|it| it.role().is_extra() && self.0.log.has_base(it.lasted_until.load(Relaxed)));
             match replica.map(|replica| (replica.role(), replica.contents())) {
                 _ if can_go => extra_bytes += folder_bytes(disk, &path)?,
+                Some((role, _)) if role.is_extra() => {}
                 Some((Role::Assigned(Kind::Lasting), Contents::Built(store))) if is_here(&store) => {
                     passing_bytes += files_bytes(disk, &path, store.unlisted_files()?)?;
                 }
