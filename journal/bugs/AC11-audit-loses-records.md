@@ -24,3 +24,5 @@
 | An emptied oldest file passed for one that had expired (AU6). | An empty file was not reported. | It is, and the next file says what it had. | `damage_without_a_copy_fails_the_list_of_its_time_and_of_no_later_one` |
 | After a start with a fast clock, a lost disk got no remark (AU7). | Each file with a later name than the newest was taken to have been begun during the listing. | Only those that follow the newest are. A start also asks the voters for the time before it names its file. | `files_that_were_named_by_a_late_date_hide_no_gap` |
 | `--query` failed at a node of 0.3.0 (AU4). | The text was always posted. | A short one goes in the URL, as before. | its script; no test in the repository |
+
+A second independent test found that mending could overwrite sound records (LT6). If a file was cut short while its node wrote to it, later lines landed at other offsets than in its copy. The node now begins a new file, and the old one is mended. The test is `a_file_that_is_cut_short_while_it_is_written_loses_nothing`.

@@ -30,3 +30,5 @@ It also found that three large constraints took the memory from each other, and 
 
 **Tests.** `tests/tests/validation.rs` has each row, and runs the recipe as the manual prints it. `no_stored_predicate_keeps_a_large_store_from_being_sampled` is in `tests/tests/discovery.rs`. They fail with 14e1b461.
 The new compiler passes the W3C's 98 tests, and agrees with pySHACL on 300 random cases.
+
+A second independent test found that an undefined prefix of JSON-LD still passed in a subject, and as `geo:` (LT1). Both are now refused.

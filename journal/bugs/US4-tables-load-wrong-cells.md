@@ -23,10 +23,12 @@ The independent test of these fixes found five gaps, which are closed:
 | LD3 | `BNODE()` or `UUID()` still paired two lists. | A value that is drawn depends on both. |
 | LD4 | `OPTIONAL { BIND(?other AS ?name) }` erased the cell where `?other` was empty. | The cell stays if the value is missing for want of a cell. `COALESCE()` still unbinds it. |
 | LD6 | A few long lists among empty ones took 1.4 GiB. | Lists, and texts that share their starts, are decoded 16 rows at a time. |
+| LT3 | The fix of LD4 gave the cell back at once, so the `OPTIONAL`'s later steps made triples of it. A second test found that. | It is given back at the `OPTIONAL`'s end. |
+| LT4 | The fix of LD2 also changed a column's name that has `NaN`, so its note was not found. | Names are compared in the same form. |
 | LD7 | One partition of a Delta table was loaded. | The folders above are looked at too. |
 
 **Cost.** Mappings that compared across types, or used text as a test, now fail with advice. A UUID is text, where it was `xsd:hexBinary`.
 
 **What is left.** `COALESCE(xsd:decimal(?v), 0)` gives 0 for `1,5`, which is what the mapping asks for. A batch is reserved only once it is decoded, so huge rows and very large pages can still pass `--memory` (KN161).
 
-**Tests.** The last ten of `crates/tables/tests/mapping.rs`, `a_column_stays_text_if_any_value_would_change`, and two on tables in `tests/tests/published_data.rs`.
+**Tests.** The last eleven of `crates/tables/tests/mapping.rs`, `a_column_stays_text_if_any_value_would_change`, and two on tables in `tests/tests/published_data.rs`.

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use hexad_model::Result;
 use oxrdf::vocab::rdf;
-use oxrdf::{NamedNodeRef, Term, Triple};
+use oxrdf::{NamedNodeRef, NamedOrBlankNode, Term, Triple};
 use rustc_hash::FxHashSet;
 
 use crate::graph::{invalid, local_name};
@@ -32,7 +32,7 @@ const CLASSES: &str = "AbstractResult ConstraintComponent Function JSConstraint 
 const INDIVIDUALS: &str =
     "BlankNode BlankNodeOrIRI BlankNodeOrLiteral IRI IRIOrLiteral Info Literal Violation Warning this";
 
-const SCHEMES_WITHOUT_SLASH: [&str; 9] = ["data", "did", "doi", "geo", "info", "mailto", "tag", "tel", "urn"];
+const SCHEMES_WITHOUT_SLASH: [&str; 8] = ["data", "did", "doi", "info", "mailto", "tag", "tel", "urn"];
 
 fn names(lists: &[&'static str]) -> FxHashSet<&'static str> {
     lists.iter().flat_map(|list| list.split_whitespace()).collect()
@@ -64,16 +64,22 @@ fn has_wrong_namespace(name: NamedNodeRef<'_>) -> bool {
 
 /// JSON-LD takes a name whose prefix no context defines for an IRI with that scheme, which then matches nothing.
 pub fn refuse_undefined_prefixes(triples: &[Triple]) -> Result<()> {
-    let names = triples.iter().flat_map(|Triple { predicate, object, .. }| {
+    let names = triples.iter().flat_map(|Triple { subject, predicate, object }| {
+        let subject = match subject {
+            NamedOrBlankNode::NamedNode(name) => Some(name.as_ref()),
+            NamedOrBlankNode::BlankNode(_) => None,
+        };
         let object = match object {
             Term::NamedNode(name) => Some(name.as_ref()),
             Term::Literal(literal) => Some(literal.datatype()),
             Term::BlankNode(_) => None,
         };
-        [predicate.as_ref()].into_iter().chain(object)
+        [predicate.as_ref()].into_iter().chain(subject).chain(object)
     });
     for (prefix, rest) in names.filter_map(|name| name.as_str().split_once(':')) {
-        if !rest.starts_with('/') && !SCHEMES_WITHOUT_SLASH.contains(&prefix) {
+        let is_place =
+            prefix == "geo" && rest.starts_with(|first: char| first.is_ascii_digit() || first == '-');
+        if !rest.starts_with('/') && !is_place && !SCHEMES_WITHOUT_SLASH.contains(&prefix) {
             return Err(invalid(format!(
                 "nothing was validated, since no @context defines the prefix of {prefix:.100}:{rest:.200}; define it, or send \
                  the shapes as Turtle if that is a whole IRI"
@@ -100,4 +106,14 @@ pub(crate) fn check(Triple { predicate, object, .. }: &Triple) -> Result<()> {
         Some(name) if !is_known(name) => Err(invalid(format!("sh:{name} is no term of SHACL; correct it"))),
         _ => Ok(()),
     }
+}
+
+#[test]
+fn an_undefined_prefix_is_refused_in_any_position() {
+    let is_refused = |names: [&str; 3]| {
+        let [subject, predicate, object] = names.map(oxrdf::NamedNode::new_unchecked);
+        refuse_undefined_prefixes(&[Triple::new(subject, predicate, object)]).is_err()
+    };
+    assert!(is_refused(["ex:Sample", "urn:p", "urn:o"]) && is_refused(["urn:s", "urn:p", "geo:Feature"]));
+    assert!(!is_refused(["urn:s", "http://e/p", "geo:-33.9,18.4"]));
 }

@@ -347,6 +347,9 @@ fn a_column_keeps_its_cell_where_an_optional_does_not_set_it() {
         assert_eq!(triples("code,other\na,\nb,c\n", &text), ["<s> <p> \"a\"", "<s> <p> \"c\""]);
     }
     assert_eq!(values("OPTIONAL { BIND(IF(?code = 'e2', COALESCE(), ?code) AS ?code) }"), "e1 e3");
+    let noted =
+        "CONSTRUCT { :s :p ?code; :was ?was } { OPTIONAL { BIND(?other AS ?code) BIND(?code AS ?was) } }";
+    assert_eq!(triples("code,other\na,\n", noted), ["<s> <p> \"a\""]);
     let new_name = "CONSTRUCT { :s :p ?new } { OPTIONAL { FILTER(?lab = 'B') BIND(?lab AS ?new) } }";
     assert_eq!(triples("lab\nA\nB\n", new_name), ["<s> <p> \"B\""]);
 }
@@ -534,4 +537,20 @@ fn a_note_of_pandas_may_have_a_missing_number() {
     writer.write(&batch).unwrap();
     writer.close().unwrap();
     assert_eq!(values_of(file), "\"1\"^^<integer>");
+}
+
+#[test]
+fn a_duration_that_only_pandas_has_noted_is_refused_whatever_its_name() {
+    let (field, values) = column("NaN3", Int64Array::from(vec![1]));
+    let batch = RecordBatch::try_new(Arc::new(Schema::new(vec![field])), vec![values]).unwrap();
+    let (file, options) =
+        (tempfile::tempfile().unwrap(), ArrowWriterOptions::new().with_skip_arrow_metadata(true));
+    let mut writer = ArrowWriter::try_new_with_options(&file, batch.schema(), options).unwrap();
+    let note = r#"{"columns": [{"name": NaN}, {"name": "NaN3", "numpy_type": "timedelta64[ns]"}]}"#;
+    writer.append_key_value_metadata(KeyValue::new("pandas".into(), note.to_owned()));
+    writer.write(&batch).unwrap();
+    writer.close().unwrap();
+    assert!(
+        load_parquet(file, "CONSTRUCT { :s :p ?NaN3 } {}").unwrap_err().to_string().contains("timedelta64")
+    );
 }

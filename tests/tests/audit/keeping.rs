@@ -250,6 +250,19 @@ fn a_file_and_its_copy_that_are_damaged_in_different_places_mend_each_other() {
 }
 
 #[test]
+fn a_file_that_is_cut_short_while_it_is_written_loses_nothing() {
+    let cluster = audited(3);
+    (0..40).for_each(|number| read(&cluster, 2, number));
+    wait_until("they are copied", || is_copied(&cluster, 2));
+    let file = first_file(&cluster, 2);
+    let whole = std::fs::read(&file).unwrap();
+    std::fs::File::options().write(true).open(&file).unwrap().set_len(4000).unwrap();
+    (40..80).for_each(|number| read(&cluster, 2, number));
+    wait_until("it is mended", || std::fs::read(&file).unwrap().starts_with(&whole));
+    assert_eq!(reads(&cluster), Vec::from_iter(0..80));
+}
+
+#[test]
 fn a_node_and_its_keeper_that_are_retired_together_hand_the_records_over() {
     let cluster = audited(6);
     let zone_of = |node| cluster.status()[node as usize - 1].zone.clone();

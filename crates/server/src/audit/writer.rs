@@ -93,8 +93,12 @@ impl Writer {
     pub fn write(&mut self, files: &Files, lines: &[u8], time: SystemTime, now: Instant) -> Result<()> {
         match &self.current {
             None => self.open(files, time)?,
-            // Whoever ships the files may have moved this one away.
-            Some(current) if self.disk.check_is_in_place(&current.file).is_err() => {
+            // Whoever ships the files may have moved this one away, or cut it short. A line must have the same offset in
+            // every copy, or mending would overwrite it.
+            Some(current)
+                if self.disk.check_is_in_place(&current.file).is_err()
+                    || current.file.len()? < current.tip.len =>
+            {
                 self.keep_key(files)?;
                 self.go_on_in_new_file(time)?;
             }

@@ -82,9 +82,8 @@ impl<'m> Run<'m> {
                         let fault = self.formulas[expression].fault(&self.slots)?;
                         self.slots.0[slot].fail(fault);
                         let read = mapping.expressions[expression].columns();
-                        if read.iter().any(|&from| self.slots.0[from].term().is_none()) {
-                            self.keep_cell(slot);
-                        }
+                        self.slots.0[slot].lacks_cell =
+                            read.iter().any(|&from| self.slots.0[from].term().is_none());
                     }
                 },
                 Step::Filter { expression } => {
@@ -101,7 +100,7 @@ impl<'m> Run<'m> {
                 Step::Expand { from, slot } => self.expand(from, slot),
                 Step::Split { from, ref separator, slot } => {
                     let Some(text) = self.text_for(from, slot, "apf:strSplit") else {
-                        self.keep_cell(slot);
+                        self.slots.0[slot].lacks_cell = true;
                         continue;
                     };
                     let mut has_piece = false;
@@ -115,7 +114,7 @@ impl<'m> Run<'m> {
                     if has_piece {
                         return Ok(());
                     }
-                    self.keep_cell(slot);
+                    self.slots.0[slot].lacks_cell = true;
                 }
                 Step::Optional { end, ref slots, ref kept } => {
                     self.is_matched[end] = false;
@@ -127,22 +126,26 @@ impl<'m> Run<'m> {
                     kept.iter().for_each(|&(from, slot)| self.slots.copy(from, slot));
                     return self.go_on_from(end + 1, sink);
                 }
-                Step::Matched => self.is_matched[position] = true,
+                Step::Matched => {
+                    self.is_matched[position] = true;
+                    self.keep_cells(position);
+                }
             }
         }
         self.write_template(sink)
     }
 
-    /// For a slot that has no value for want of a cell. Inside an `OPTIONAL`, it gets that of the column with its name.
-    fn keep_cell(&mut self, slot: usize) {
-        let mut kept = self.mapping.steps.iter().flat_map(|step| match step {
-            Step::Optional { kept, .. } => &kept[..],
+    /// Gives back their cells to the columns whose names the `OPTIONAL` that ends here has left without a value, for want
+    /// of another cell. Any sooner, its own steps would take them for that value.
+    fn keep_cells(&mut self, position: usize) {
+        let kept = self.mapping.steps.iter().flat_map(|step| match step {
+            Step::Optional { end, kept, .. } if *end == position => &kept[..],
             _ => &[],
         });
-        if let Some(&(from, _)) =
-            kept.find(|(_, to)| *to == slot).filter(|_| self.slots.0[slot].fault.is_none())
-        {
-            self.slots.copy(from, slot);
+        for &(from, slot) in kept {
+            if self.slots.0[slot].lacks_cell && self.slots.0[slot].fault.is_none() {
+                self.slots.copy(from, slot);
+            }
         }
     }
 

@@ -21,12 +21,14 @@ pub(crate) struct Slot {
     pub(super) fault: Option<Fault>,
     /// Whether it has been set since the template was last written.
     pub(super) is_new: bool,
+    /// Whether it is unbound because what it is made from is.
+    pub(super) lacks_cell: bool,
 }
 
 impl Slot {
     pub fn clear(&mut self) {
         self.term.clear();
-        (self.fault, self.is_new) = (None, true);
+        (self.fault, self.is_new, self.lacks_cell) = (None, true, false);
     }
 
     pub fn set(&mut self, term: TermParts<'_>) {

@@ -41,10 +41,9 @@ impl Notes {
     pub fn of(file: &FileMetaData) -> Result<Self, String> {
         let note = |key: &str| file.key_value_metadata()?.iter().find(|it| it.key == key)?.value.as_deref();
         let arrow = note(parquet::arrow::ARROW_SCHEMA_META_KEY).map(|text| BASE64_STANDARD.decode(text));
-        // Only fastparquet writes it without Arrow's. Python spells a missing number as no other JSON does.
-        let pandas = note("pandas")
-            .filter(|_| arrow.is_none())
-            .map(|text| serde_json::from_str(&text.replace("NaN", "null")));
+        // Only fastparquet writes it without Arrow's.
+        let pandas =
+            note("pandas").filter(|_| arrow.is_none()).map(|text| serde_json::from_str(&without_nan(text)));
         Ok(Self {
             arrow: arrow.transpose().map_err(|error| format!("Arrow's note: {error}"))?,
             pandas: pandas.transpose().map_err(|error| format!("pandas' note: {error}"))?.unwrap_or_default(),
@@ -72,13 +71,18 @@ impl Notes {
             return noted_meaning(field, leaf, own);
         }
         let mut columns = self.pandas["columns"].as_array().into_iter().flatten();
-        match columns.find(|it| it["name"] == name).and_then(|it| it["numpy_type"].as_str()) {
+        match columns.find(|it| it["name"] == without_nan(name)).and_then(|it| it["numpy_type"].as_str()) {
             Some(noted) if ["timedelta", "period", "interval"].iter().any(|it| noted.starts_with(it)) => {
                 Err(noted.into())
             }
             _ => Ok(own),
         }
     }
+}
+
+/// Python spells a missing number as no other JSON does. This changes names too, so they are compared in this form.
+fn without_nan(text: &str) -> String {
+    text.replace("NaN", "null")
 }
 
 fn own_meaning(leaf: &ColumnDescriptor) -> Result<Meaning, String> {
