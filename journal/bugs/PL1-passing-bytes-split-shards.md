@@ -13,7 +13,8 @@ A replica that was only ever an extra is deleted without the base, once its own 
 
 - A band that grew from 65 to 80% of its disk within the three minutes had no room left to split, and its loads were refused for good. Growth is not passing, so a node whose shards have grown by 4% since it was last uncrowded now waits six seconds. A merge adds to a store while it runs, so one on all replicas of a nearly crowded shard can pass for growth. And a node keeps a shard that has split or moved for `query_time_max`, so loads that go on can still be refused until then.
 - One missed review began the three minutes again. A silent node now keeps its age.
-- After a restart, a node cannot know that its extra was never more, and keeps it until the base has passed. A repair that counted on that room never ended. Such an extra now counts as kept, so the lost shard may be split for good, as before. That has no test of its own.
+- After a restart, a node cannot know that its extra was never more, and keeps it until the base has passed. The repair that needs its room then waits about 20 s, until the other two zones vouch for the history. **If a second zone lacks a shard too, it does not end, and that is still open.**
+  Counting such an extra as kept was tried and undone. The case still failed, since the other zones had no room to split the shard, and with one broken zone it would split a shard for good. The cure is to note on the disk that a folder was only ever an extra.
 
 **Cost.** A node that other files have crowded is relieved three minutes later. With bands, during a repair or beside an extra, a node lists its shards' folders every two seconds. Format 18 adds three fields to a node's status.
 

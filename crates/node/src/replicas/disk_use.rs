@@ -6,7 +6,6 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hexad_model::{Placement, Result};
@@ -105,13 +104,8 @@ impl Replicas {
             let replica = Folder::parse_either(&name).and_then(|folder| self.0.replica(folder.shard));
             let is_here =
                 |store: &Arc<hexad_store::ShardStore>| Path::new(&store.manifest_path()).starts_with(&path);
-            // One that may once have been more waits for its zone's base, which may be waiting for this very room.
-            let can_go = replica
-                .as_ref()
-                .is_some_and(|it| it.role().is_extra() && self.0.log.has_base(it.lasted_until.load(Relaxed)));
             match replica.map(|replica| (replica.role(), replica.contents())) {
-                _ if can_go => extra_bytes += folder_bytes(disk, &path)?,
-                Some((role, _)) if role.is_extra() => {}
+                Some((role, _)) if role.is_extra() => extra_bytes += folder_bytes(disk, &path)?,
                 Some((Role::Assigned(Kind::Lasting), Contents::Built(store))) if is_here(&store) => {
                     passing_bytes += files_bytes(disk, &path, store.unlisted_files()?)?;
                 }
