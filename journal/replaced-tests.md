@@ -752,3 +752,8 @@ These tests of `federation` demanded forms that [real stores answer wrongly](for
 
 The differential tests' model of missing sources still demands a refusal for every missing graph that the text names. Where other parts of a clause decide a `GRAPH ?g`, it now also accepts a refusal, since it does not evaluate them; `missing_sources.txt` has those cases.
 It is stricter about an unused `USING`, and about a graph that a delete has emptied. Somebody who did not change them found three of the tests and the model weaker. They were tightened as that reader asked, except that the model does not evaluate `?g`, and were not read again.
+
+## What an independent reader said of these
+
+The replacements for the graphs of a plan, the JWT, the budget of the derived structures and `replicas/extras.rs` were found as strict. These were found weaker, and were tightened: the command line's `--axioms` and its warning, two tests of `federation`, and the audit's simulation, whose gaps must now overlap a fault of that disk.
+These stay weaker: the random tests of reasoning always name their axioms' graph, and the model of missing sources accepts either outcome for complex clauses. Nobody has checked the test that replaces the one which demanded that backups have no keys.

@@ -71,6 +71,8 @@ fn once_the_operator_has_chosen_no_writer_can_make_a_request_fail() {
     update(&cluster, "INSERT DATA { :a a :Specimen GRAPH :own { :Plasma rdfs:subClassOf :Specimen } }");
     let reply = send(&cluster, "query", "infer=true", SPECIMENS).ok();
     assert!(reply.header("hexad-warning").unwrap().contains("no axiom was found"));
+    let output = cluster.hexad(&["query", "--infer", &format!("{PREFIXES} {SPECIMENS}")]);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("no axiom was found"));
     let result = call_tool(&cluster, json!({ "infer": "true" }));
     assert!(
         result["structuredContent"]["warning"].as_str().unwrap().contains("no axiom was found"),

@@ -87,6 +87,11 @@ fn a_biobank_finds_specimens_of_any_kind_from_any_part_of_an_organ() {
     let specimens = format!("{PREFIXES} SELECT * {{ ?s a :Specimen }}");
     assert_eq!(run(&cluster, &["query", "--infer", &specimens]), "?s\n<urn:s2>\n");
     assert_eq!(run(&cluster, &["query", "--infer", "--axioms", "default", &specimens]), "?s\n<urn:s2>\n");
+    let said = |flags: &[&str]| {
+        String::from_utf8(cluster.hexad(&[&["query", "--infer", &specimens], flags].concat()).stderr).unwrap()
+    };
+    assert!(said(&["--axioms", "urn:other"]).contains("no such graph with axioms"));
+    assert_eq!(said(&[]), "");
 }
 
 #[test]

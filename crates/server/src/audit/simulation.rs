@@ -207,7 +207,8 @@ impl Run<'_> {
             // Faults can keep the clients from most answers, and then the run goes on.
             for _ in (0..20).take_while(|&round| round < 3 || self.answers.borrow().len() <= ANSWERS_MIN) {
                 for _ in 0..4 {
-                    failed_disks.extend(self.passing_fault().await);
+                    let began = self.now();
+                    failed_disks.extend(self.passing_fault().await.map(|node| (node, began, self.now())));
                 }
                 if faults == Faults::Lasting {
                     losses.push(self.lasting_fault().await);
@@ -251,10 +252,14 @@ impl Run<'_> {
         }
         // A disk that fails may lose the records of requests that got no answer, and the list rightly says so.
         if faults == Faults::Passing {
-            assert!(
-                gaps.iter().all(|gap| !gap.is_certain() || failed_disks.contains(&gap.node)),
-                "{gaps:#?}"
-            );
+            let is_excused = |gap: &AuditGap| {
+                failed_disks.iter().any(|(node, began, ended)| {
+                    *node == gap.node
+                        && gap.from.as_ref().is_none_or(|from| from <= ended)
+                        && gap.until.as_ref().is_none_or(|until| until >= began)
+                })
+            };
+            assert!(gaps.iter().all(|gap| !gap.is_certain() || is_excused(gap)), "{gaps:#?}");
         }
     }
 }

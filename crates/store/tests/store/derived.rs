@@ -279,6 +279,7 @@ fn structures_keep_to_their_budget_and_the_most_useful_stay() {
         let (cache, budget) =
             (Cache::new(&env.memory), CacheShare::DerivedStructures.bytes_max(&env.memory) as u64);
         let fitting = budget / (MEMBERS * 5 / 4);
+        assert!(fitting >= 2);
         let store = dense_store(&env, &cache, fitting + 1);
         (1..=fitting + 1).for_each(|predicate| seek(&store, predicate, 4_000 - predicate));
         assert_eq!(store.review_derived().unwrap() as u64, fitting);
