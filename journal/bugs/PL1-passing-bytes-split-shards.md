@@ -11,7 +11,7 @@ A replica that was only ever an extra is deleted without the base, once its own 
 
 **What failed.** The second test of placement found three faults in this fix:
 
-- A band that grew from 65 to 80% of its disk within the three minutes had no room left to split, and its loads were refused for good. Growth is not passing, so a node whose shards have grown by 4% since it was last uncrowded now waits six seconds. A merge adds to a store while it runs, so one on all replicas of a nearly crowded shard can pass for growth. And a node keeps a shard that has split or moved for `query_time_max`, so loads that go on can still be refused until then.
+- A band that grew from 65 to 80% of its disk within the three minutes had no room left to split, and its loads were refused for good. Growth is not passing, so a node whose shards have grown by 4% since it was last uncrowded now waits six seconds. A merge adds to a store while it runs, so one on all replicas of a nearly crowded shard can pass for growth. The node also kept the shard that had split or moved for `query_time_max`, and still refused loads. It now deletes that as soon as a load lacks room, which can fail a streamed query that began before the move.
 - One missed review began the three minutes again. A silent node now keeps its age.
 - After a restart, a node cannot know that its extra was never more, and keeps it until the base has passed. The repair that needs its room then waits about 20 s, until the other two zones vouch for the history. **If a second zone lacks a shard too, it does not end, and that is still open.**
   Counting such an extra as kept was tried and undone. The case still failed, since the other zones had no room to split the shard, and with one broken zone it would split a shard for good. The cure is to note on the disk that a folder was only ever an extra.

@@ -270,7 +270,7 @@ impl Upload {
         if !node.log().layout_at_least(load).await?.loads.contains(&load) {
             return Err(Error::Unavailable(format!("load {load} has ended")));
         }
-        node.replicas().make_room(bytes_to_stage(size_bytes)).await;
+        node.replicas().make_room_for_load(bytes_to_stage(size_bytes)).await;
         let env = node.env().clone();
         let (own_env, log, name) = (env.clone(), node.log().clone(), name.to_owned());
         let create = move || Partial::create(&own_env, &log, (load, shard), &name, size_bytes);

@@ -47,11 +47,12 @@ pub(super) async fn follow_placement(shared: Arc<Shared>) {
             () = sleep(shared.settings.review_interval), if !retired.is_empty() => {}
         }
         for (replica, at, read_until) in retired {
-            // A purge does not wait for queries, which start again elsewhere.
+            // Neither a purge nor a load that lacks room waits for queries, which start again elsewhere.
             let is_unread = Instant::now() >= read_until
                 || !matches!(replica.contents(), Contents::Built(_))
                 || layout.purge.is_erasing()
                 || at <= layout.purge.ended_at
+                || shared.does_load_lack_room()
                 || (replica.role().is_extra() && shared.is_room_wanted());
             if is_unread
                 && timeout(2 * CALL_TIMEOUT, is_spare(&shared, &layout, &replica, at)).await == Ok(true)

@@ -40,6 +40,8 @@ pub(super) struct Room {
     wanted_at: Option<Instant>,
     /// Until then, files that have been given up may be making room.
     expected_until: Option<Instant>,
+    /// When a load last found too little, beside replicas that have split or moved away.
+    lacked_at: Option<Instant>,
 }
 
 pub(super) async fn keep_measuring(shared: Arc<Shared>) {
@@ -83,6 +85,17 @@ impl Replicas {
     pub(crate) fn disk_use(&self) -> DiskUse {
         let is_room_wanted = self.0.is_room_wanted();
         DiskUse { is_room_wanted, ..self.0.room.lock().measured }
+    }
+
+    /// As [`Shared::make_room`], for a load that is otherwise refused. Replicas that have split or moved away then wait for no query.
+    pub(crate) async fn make_room_for_load(&self, bytes: u64) {
+        let has_retired =
+            self.0.held.read().values().any(|held| matches!(held.replica.role(), Role::Retired { .. }));
+        if has_retired && !self.0.has_free(bytes).await {
+            self.0.room.lock().lacked_at = Some(Instant::now());
+            self.0.expect_room();
+        }
+        self.0.make_room(bytes).await;
     }
 
     /// See [`Shared::want_room`].
@@ -134,6 +147,16 @@ impl Shared {
         self.room.lock().wanted_at.is_some_and(|at| at.elapsed() < WANTED_TIME)
     }
 
+    pub(super) fn does_load_lack_room(&self) -> bool {
+        self.room.lock().lacked_at.is_some_and(|at| at.elapsed() < GIVE_WAY_TIME)
+    }
+
+    /// True if the disk cannot say, which the caller then finds for itself.
+    async fn has_free(&self, bytes: u64) -> bool {
+        let disk = self.env.disk.clone();
+        self.env.tasks.blocking(move || disk.free_bytes()).await.map_or(true, |free| free >= bytes)
+    }
+
     fn has_optional_files(&self) -> bool {
         let is_optional = |replica: &Replica| {
             replica.role().is_extra() || replica.store().is_some_and(|store| store.star_stats().bytes > 0)
@@ -155,18 +178,13 @@ impl Shared {
 
     /// Waits a while for the disk to have `bytes` free, if what is optional or is going can see to that. The caller checks.
     pub(super) async fn make_room(&self, bytes: u64) {
-        let has_free = async |bytes: u64| {
-            let disk = self.env.disk.clone();
-            // The caller meets a disk that cannot say.
-            self.env.tasks.blocking(move || disk.free_bytes()).await.map_or(true, |free| free >= bytes)
-        };
         // More is likely to follow, and need not wait then.
-        if self.has_optional_files() && !has_free(bytes.saturating_mul(2)).await {
+        if self.has_optional_files() && !self.has_free(bytes.saturating_mul(2)).await {
             self.want_room();
             self.expect_room();
         }
         let expected_until = self.room.lock().expected_until;
-        while expected_until.is_some_and(|until| Instant::now() < until) && !has_free(bytes).await {
+        while expected_until.is_some_and(|until| Instant::now() < until) && !self.has_free(bytes).await {
             sleep(POLL_GAP).await;
         }
     }

@@ -293,14 +293,14 @@ fn a_purge_does_not_wait_for_extras_and_a_restart_amid_a_later_copy_is_no_missed
     });
 }
 
-/// Stages a file on `node` that fits there only without its extra.
+/// Stages a file on `node` that fits there only without its extra, or a shard that has moved away.
 async fn stage_beside_extra(scene: &Scene<'_>, node: NodeId) -> hexad_model::Result<()> {
     const LEFT_BY_LOADS_BYTES: u64 = 64 << 20;
     let (disk, file_bytes) = (scene.world.disk(node), 1 << 20);
     disk.set_capacity(Some(disk.used_bytes() + LEFT_BY_LOADS_BYTES + file_bytes - 10_000));
     let opened = LoadRecord::Open { token: scene.world.random().u64() }.answer(&scene.cluster.node(1)).await;
     let Ok(LoadOutcome::Done(load)) = opened else { panic!("{opened:?}") };
-    let shard = scene.homes().into_iter().find(|(_, nodes)| nodes.contains(&node)).unwrap().0;
+    let shard = scene.cluster.node(node).status().replicas[0].shard;
     Upload::begin(&scene.cluster.node(node), load, shard, "run", file_bytes).await.map(drop)
 }
 
@@ -320,6 +320,21 @@ fn an_extra_gives_its_room_to_a_load_and_does_not_come_back_at_once() {
             assert!(scene.extras().iter().all(|it| it.node != host));
         };
         scene.without_lasting_change(story).await;
+    });
+}
+
+#[test]
+fn a_shard_that_has_moved_away_gives_its_room_to_a_load() {
+    for_each_seed(async |world| {
+        let change = |config: &mut TestConfig| {
+            with_quick_copies(config);
+            config.settings.query_time_max = Duration::from_secs(600);
+        };
+        let scene = Scene::start(world, [HOT_TRIPLES; 5], change).await;
+        scene.fill_disk(NODES, 75);
+        let has_moved = || scene.homes().iter().all(|(_, nodes)| !nodes.contains(&NODES));
+        scene.cluster.wait_until("its shard has moved", has_moved).await;
+        stage_beside_extra(&scene, NODES).await.unwrap();
     });
 }
 
