@@ -9,6 +9,8 @@ Four things that the project knew (KN32, KN33, KN42, KN49) were held against the
 | Above a million triples, the properties of each class come from a sample. | Sizes are exact, and the schema says when its links are sampled or cut. | Every graph, class and property is counted in full. A sampled answer says so in its header, in an `rdfs:comment`, and in the `remarks` of `/mcp`, and it gives no counts for what was sampled. | A size that is wrong, or a link that is missing from an answer without that remark. |
 | The time of a limited token's query with `infer` shows that a hidden commit wrote axioms. | Hidden graphs affect no answer, but may affect time, memory and commit numbers. The manual names this case. | No answer, error or header depends on it. The new check of the axioms' graphs reads only what the token may. | An answer, status or header that differs with a hidden graph's content. |
 
+An independent tester upheld the last three, and refuted the first by its own test: `explain` does not list `:a a [ owl:intersectionOf … ]` (LT7). No fix of that was begun.
+
 ## Could they be mended anyway?
 
 - **The ignored axioms.** Not by rewriting. With `owl:intersectionOf` and recursion, deciding whether a triple follows is complete for polynomial time in the data, and what SPARQL's joins and paths can express needs only nondeterministic logarithmic space. So no rewriting exists unless those classes are equal. It needs a stored closure or a fixed point in the engine, which is a new feature.

@@ -14,7 +14,7 @@ Independent tests found the bugs of the first six tables. Those with `KN` were k
 | --- | --- | --- | --- |
 | DK4, DK5, DK6 | A failed read let a recovery drop a write, or give ids out twice. | fixed | [DK4-what-could-not-be-read](DK4-what-could-not-be-read.md) |
 | DK1, OP1 | The loader trusted changed temporary files, and a dump deleted an edited one. | fixed | [DK1-temporary-files-have-no-checksum](DK1-temporary-files-have-no-checksum.md) |
-| OS1, OS2, I27v | Values that were sent to a `SERVICE` lost or invented rows, and `SERVICE SILENT` passed over a rate limit by 503. | partly fixed: see SV6 | [OS1-values-sent-to-a-service](OS1-values-sent-to-a-service.md) |
+| OS1, OS2, I27v | Values that were sent to a `SERVICE` lost or invented rows, and `SERVICE SILENT` passed over a rate limit by 503. | fixed, but see SV6 | [OS1-values-sent-to-a-service](OS1-values-sent-to-a-service.md) |
 | CL1, CL2, CL7, CN1 | A delete against a missing or unreadable source emptied a graph. | fixed, but see SV2 | [CL1-sources-of-a-graph-variable](CL1-sources-of-a-graph-variable.md) |
 | US1, US9, RC3, CL3 | With `infer`, paths lost or gained rows, and `ADD` stored nothing. | fixed | [US1-paths-from-inferred-classes](US1-paths-from-inferred-classes.md) |
 | US8, OS9 | Updates and `/mcp` inferred nothing without a word. | fixed | [KN31-axioms-in-a-graph-that-nobody-chose](KN31-axioms-in-a-graph-that-nobody-chose.md) |
@@ -98,56 +98,64 @@ Independent tests found the bugs of the first six tables. Those with `KN` were k
 | DS3 | A streamed answer outlasted a purge. | fixed | [QP2-purge-misses-copies](QP2-purge-misses-copies.md) |
 | SV1, SV3 | The fix of CL1 let a mistyped name pass, and refused sound deletes. | fixed | [CL1-sources-of-a-graph-variable](CL1-sources-of-a-graph-variable.md) |
 | SV2 | A `GRAPH ?g` that finds no graph lets a delete pass. | partly fixed | [CL1-sources-of-a-graph-variable](CL1-sources-of-a-graph-variable.md) |
-| SV4 | Since the fix of OS1, a join through a path with `+` fails at Virtuoso. | not begun | [forms-sent-to-a-service](../forms-sent-to-a-service.md) |
+| SV4 | After the fix of OS1, a join through a path with `+` failed at Virtuoso. A lone one works again. | partly fixed | [forms-sent-to-a-service](../forms-sent-to-a-service.md) |
 | SV5 | A keyed write's 403 for a JWT's graphs is not final. | not begun | [open](open.md) |
-| SV6 | Values that are sent to Virtuoso still invent rows. | not begun | [forms-sent-to-a-service](../forms-sent-to-a-service.md) |
+| SV6 | Values that were sent to Virtuoso still invented rows. A comparison of an IRI with a number is left. | partly fixed | [forms-sent-to-a-service](../forms-sent-to-a-service.md) |
 | LD1 | The manual's renewal of labels cut blank graphs loose. | fixed | [AC15-labels-count-hidden-nodes](AC15-labels-count-hidden-nodes.md) |
 | LD2, LD3, LD4, LD6, LD7 | Sound Parquet was refused, and tables still gave wrong cells or passed the loader's memory. | fixed | [US4-tables-load-wrong-cells](US4-tables-load-wrong-cells.md) |
 | LD5 | A load did not verify a dump's checksum. | fixed | [DK1-temporary-files-have-no-checksum](DK1-temporary-files-have-no-checksum.md) |
 | LD8, LD9 | The workbench still sent an update unasked in two ways. | fixed | [WB1-toolbar-of-another-tab](WB1-toolbar-of-another-tab.md) |
 | AU1, AU2, AU4, AU6, AU7 | Clocks and damage still hid or lost the audit's records, and `--query` failed at an old node. | fixed | [AC11-audit-loses-records](AC11-audit-loses-records.md) |
 | AU3, AU5 | Bad data conformed through unresolved names, and a validation starved itself. A lone `sh:qualifiedMinCount` is still passed over, as the W3C's tests demand. | fixed | [US2-unchecked-data-conforms](US2-unchecked-data-conforms.md) |
-| PM1, PM4 | Since the fix of PL1, a node that fills quickly or keeps pausing is never relieved. | not begun | [PL1-passing-bytes-split-shards](PL1-passing-bytes-split-shards.md) |
-| PM2 | An extra replica does not give way to a large update. | not begun | [PL3-optional-work-gives-way](PL3-optional-work-gives-way.md) |
-| PM3 | An extra replica whose node has restarted blocks a repair. | not begun | [PL3-optional-work-gives-way](PL3-optional-work-gives-way.md) |
-| PM5 | Since the fix of LM4, a cluster in format 17 gets no extra replica. | not begun | [LM4-extras-come-and-go](LM4-extras-come-and-go.md) |
+| PM1, PM4 | After the fix of PL1, a node that filled quickly or kept pausing was never relieved. | fixed | [PL1-passing-bytes-split-shards](PL1-passing-bytes-split-shards.md) |
+| PM2 | An extra replica did not give way to a large update. | fixed | [PL3-optional-work-gives-way](PL3-optional-work-gives-way.md) |
+| PM3 | An extra replica whose node has restarted blocks a repair. | tried and failed | [PL1-passing-bytes-split-shards](PL1-passing-bytes-split-shards.md) |
+| PM5 | Since the fix of LM4, a cluster in format 17 gets no extra replica. | not begun | [placement-at-rest](../placement-at-rest.md) |
+| LT1 | An undefined prefix of JSON-LD still let bad data conform. | fixed | [US2-unchecked-data-conforms](US2-unchecked-data-conforms.md) |
+| LT3, LT4 | The fixes of LD4 and LD2 made up triples, and lost a column's type. | fixed, but see LA1 | [US4-tables-load-wrong-cells](US4-tables-load-wrong-cells.md) |
+| LT6 | Mending overwrote sound records of the audit. | fixed | [AC11-audit-loses-records](AC11-audit-loses-records.md) |
+| LT2, LT5 | A restore drops the keys if its clock is fast, and forgets final refusals. | not begun | [open](open.md) |
+| LT7 | `explain` omits an ignored assertion of a class expression. | not begun | [open](open.md) |
+| LA1 | Since the fix of LT3, a kept cell reaches the later pieces of a split text. | not begun | [open](open.md) |
+| LA2, LA3 | A look-up after `GRAPH ?g`, or a `UNION`, lets a delete pass without its source. | not begun | [open](open.md) |
+| LA4 | Since the fix of SV6, a path with `+` beside a filter on an optional variable fails at Virtuoso. | not begun | [open](open.md) |
 
 ## Known: it loses data
 
 | bugs | what happens | verdict | journal |
 | --- | --- | --- | --- |
-| KN1 | Every disk that had a write comes back old, and the write is gone. | no fix possible; unchecked | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
-| KN2 | A write is cut off all its logs without a trace. | no fix possible; unchecked | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
-| KN3 | A node with a stalled disk forgets a commit that it showed. | no fix possible for a stalled disk, and breaks no promise for a slow one; unchecked | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
-| KN4 | So does one with a full disk, or without both of its notes. | no fix possible for a full disk; unchecked. Not begun for the lost notes | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
-| KN5 | Old folders are a majority by themselves. | no fix possible; unchecked | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
-| KN6 | A zone that is recovered beside live ones leaves their writes out for good. | no fix possible; unchecked | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
-| KN7 | A recovery takes old copies of disks for current ones. | no fix possible; unchecked | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
-| KN8 | A removed replica counts for writes for a second. | no fix possible; unchecked | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
+| KN1 | Every disk that had a write comes back old, and the write is gone. | no fix possible; upheld | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
+| KN2 | A write is cut off all its logs without a trace. | no fix possible; upheld | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
+| KN3 | A node with a stalled disk forgets a commit that it showed. | no fix possible for a stalled disk, and breaks no promise for a slow one; upheld | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
+| KN4 | So does one with a full disk, or without both of its notes. | not begun | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
+| KN5 | Old folders are a majority by themselves. | no fix possible; upheld | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
+| KN6 | A zone that is recovered beside live ones leaves their writes out for good. | no fix possible; upheld | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
+| KN7 | A recovery takes old copies of disks for current ones. | no fix possible; upheld | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
+| KN8 | A removed replica counts for writes for a second. | not begun; the argument was refuted, though the tester holds that it breaks no promise | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
 | KN9 | A file that ends between two statements is loaded as whole. | not begun; the argument was refuted | [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md) |
 | KN10 | The source of a `LOAD` cuts its answer and ends it properly. | not begun; the argument was refuted | [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
 | KN11 | An update in an argument is cut between two operations. | not begun; the argument was refuted | [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
 | KN12 | A CSV file is cut within its last column. | no fix possible; upheld | [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md) |
 | KN13 | Damaged Parquet loads wrong values. hexad's own files now have a checksum. | partly fixed. For others' files, no fix possible; unchecked | [DK1-temporary-files-have-no-checksum](DK1-temporary-files-have-no-checksum.md) |
 | KN14 | `INT96` timestamps lost their nanoseconds. | fixed | [US4-tables-load-wrong-cells](US4-tables-load-wrong-cells.md) |
-| KN15 | A restore takes the backup of a cluster's copy. | no fix possible; unchecked | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
+| KN15 | A restore takes the backup of a cluster's copy. | no fix possible for a copy; upheld. Not begun for a cluster that was rolled back | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
 | KN16 | A dump after a delete replaces the last good one, now only if at least half is left. | partly fixed | [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md) |
 | KN17 | A killed dump leaves the earlier one under another name. | breaks no promise; upheld | [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md) |
 | KN18 | The rules on missing sources let some accidents through. | partly fixed. For a source that is only partial, no fix possible; unchecked | [CL1-sources-of-a-graph-variable](CL1-sources-of-a-graph-variable.md) |
 | KN19 | A delete that compares a language tag in capitals removes too much. | breaks no promise; upheld | [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
 | KN20 | JSON-LD drops unmapped keys with only a warning. | breaks no promise; upheld | [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md) |
 | KN21 | The audit's records had one copy. Only a lost disk's last moment still has no other. | partly fixed | [AC11-audit-loses-records](AC11-audit-loses-records.md) |
-| KN22 | A local cluster keeps all its zones on one disk. | breaks no promise; unchecked | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
-| KN156 | A folder of another history with one write joins, and loses it. | no fix possible; unchecked | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
-| KN157 | A zone whose dictionary has lost terms cannot be recovered alone. | no fix possible; unchecked | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
+| KN22 | A local cluster keeps all its zones on one disk. | breaks no promise; upheld | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
+| KN156 | A folder of another history with one write joins, and loses it. | no fix possible; upheld | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
+| KN157 | A zone whose dictionary has lost terms cannot be recovered alone. | no fix possible; upheld | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
 | KN158 | `allow-loss` turns off both rules on missing sources. | breaks no promise; upheld | [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
 
 ## Known: it gives a wrong answer
 
 | bugs | what happens | verdict | journal |
 | --- | --- | --- | --- |
-| KN23 | A zone that is recovered beside live ones answers without their writes. A voter that is told now stops at once. | partly fixed. For the rest, no fix possible; unchecked | [J21w-old-nodes-keep-telling](J21w-old-nodes-keep-telling.md), [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
-| KN24 | `--roll-back` brings back a refused write. | no fix possible; unchecked | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
+| KN23 | A zone that is recovered beside live ones answers without their writes. A voter that is told now stops at once. | partly fixed. For the rest, no fix possible; upheld | [J21w-old-nodes-keep-telling](J21w-old-nodes-keep-telling.md), [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
+| KN24 | `--roll-back` brings back a refused write. | no fix possible; upheld | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
 | KN25 | A keyed write applied twice in a restored cluster. | fixed from format 18 on | [KN25-keys-in-backups](KN25-keys-in-backups.md) |
 | KN26 | The workbench applies an update twice at another address. | no fix possible; upheld | [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md) |
 | KN27 | A proxy repeats a write that has no key. | no fix possible; upheld | [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
@@ -155,8 +163,8 @@ Independent tests found the bugs of the first six tables. Those with `KN` were k
 | KN29 | `service_tags` misses labels whose tag has another case. | breaks no promise; upheld | [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
 | KN30 | A `SERVICE` that cuts its answer by time or bytes is taken for whole. | not begun; the argument was refuted | [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
 | KN31 | `infer` gave fewer rows if the ontology was in a named graph. | fixed | [KN31-axioms-in-a-graph-that-nobody-chose](KN31-axioms-in-a-graph-that-nobody-chose.md) |
-| KN32 | Some axioms are ignored. | breaks no promise; unchecked | [KN32-what-reasoning-and-the-schema-leave-out](KN32-what-reasoning-and-the-schema-leave-out.md) |
-| KN33 | A restriction's edge comes once for every graph. | breaks no promise; unchecked | [KN32-what-reasoning-and-the-schema-leave-out](KN32-what-reasoning-and-the-schema-leave-out.md) |
+| KN32 | Some axioms are ignored. | not begun; the argument was refuted by LT7 | [KN32-what-reasoning-and-the-schema-leave-out](KN32-what-reasoning-and-the-schema-leave-out.md) |
+| KN33 | A restriction's edge comes once for every graph. | breaks no promise; upheld | [KN32-what-reasoning-and-the-schema-leave-out](KN32-what-reasoning-and-the-schema-leave-out.md) |
 | KN34 | A tag from `LANG` misses its spelling with capitals. | breaks no promise; upheld | [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
 | KN35 | A computed name of another store's special graph is read as an ordinary one. An update that removes triples is now refused. | partly fixed | [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
 | KN36 | An error page that is valid RDF/XML is stored, and `--lenient` stores the lines of an unclosed literal. | no fix possible for the page; upheld. Not begun for `--lenient` | [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md) |
@@ -165,10 +173,10 @@ Independent tests found the bugs of the first six tables. Those with `KN` were k
 | KN39 | Before format 17, a search finds only the typed spelling. | not begun; the argument was refuted | [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md) |
 | KN40 | Pages do not fit together across an upgrade or a write. | no fix possible for a write; upheld. Not begun for an upgrade, where the argument was refuted | [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md) |
 | KN41 | JSON-LD differs from two other processors in a few cases. | not begun; the argument was refuted | [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md) |
-| KN42 | The schema of a large store comes from a sample. | breaks no promise; unchecked | [KN32-what-reasoning-and-the-schema-leave-out](KN32-what-reasoning-and-the-schema-leave-out.md) |
+| KN42 | The schema of a large store comes from a sample. | breaks no promise; upheld | [KN32-what-reasoning-and-the-schema-leave-out](KN32-what-reasoning-and-the-schema-leave-out.md) |
 | KN43 | A streamed answer that fails has sent its 200. | breaks no promise; upheld | [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
-| KN44 | A limited token's `hexad log` can lack commits. | no fix possible after a purge, and not reproduced after a recovery; unchecked | [known-limits-of-access](known-limits-of-access.md) |
-| KN45 | A second recovery can count lower than the first. | no fix possible; unchecked | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
+| KN44 | A limited token's `hexad log` can lack commits. | no fix possible after a purge; upheld. Not reproduced after a recovery | [known-limits-of-access](known-limits-of-access.md) |
+| KN45 | A second recovery can count lower than the first. | no fix possible; upheld | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
 | KN46 | `hexad recover` could name a wrong commit number. | fixed | [recovery-names-positions](recovery-names-positions.md) |
 | KN159 | Invalid bytes from a `SERVICE` were stored as U+FFFD. | fixed | [OS1-values-sent-to-a-service](OS1-values-sent-to-a-service.md) |
 
@@ -178,19 +186,19 @@ Independent tests found the bugs of the first six tables. Those with `KN` were k
 | --- | --- | --- | --- |
 | KN47 | A large update stores erased text again. | not begun | [R6-delete-stores-erased-text](R6-delete-stores-erased-text.md) |
 | KN48 | A limited token gets a 409 for hidden writes. | not begun | [S18-conflicts-with-hidden-writes](S18-conflicts-with-hidden-writes.md) |
-| KN49 | The time of `infer` shows a hidden write of axioms. | breaks no promise; unchecked | [KN32-what-reasoning-and-the-schema-leave-out](KN32-what-reasoning-and-the-schema-leave-out.md) |
-| KN50 | Hidden graphs show in commit numbers, times and memory. | breaks no promise; unchecked | [known-limits-of-access](known-limits-of-access.md) |
+| KN49 | The time of `infer` shows a hidden write of axioms. | breaks no promise; upheld | [KN32-what-reasoning-and-the-schema-leave-out](KN32-what-reasoning-and-the-schema-leave-out.md) |
+| KN50 | Hidden graphs show in commit numbers, times and memory. | breaks no promise; upheld | [known-limits-of-access](known-limits-of-access.md) |
 | KN51 | The order of rows with new blank nodes follows hidden data. | not reproduced; upheld | [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md) |
 | KN52 | A large update's turn holds up other writers. | not begun | [J49-large-update-starves](J49-large-update-starves.md) |
-| KN53 | A slow load holds up purges and splits. | breaks no promise; unchecked | [known-limits-of-access](known-limits-of-access.md) |
+| KN53 | A slow load holds up purges and splits. | breaks no promise; upheld | [known-limits-of-access](known-limits-of-access.md) |
 | KN54 | A purge leaves hashes, and does not reach backups. | not begun | [R7-number-that-was-a-hub](R7-number-that-was-a-hub.md) |
 | KN55 | A time without the audit was called complete. | fixed | [AC4-audit-hides-its-gaps](AC4-audit-hides-its-gaps.md) |
 | KN56 | The upgrade from format 15 sends `peers.key` in clear. | not begun; the argument was refuted | [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
-| KN57 | Every user of a machine administers its default local cluster. | breaks no promise, or no fix possible; unchecked | [known-limits-of-access](known-limits-of-access.md) |
+| KN57 | Every user of a machine administers its default local cluster. | breaks no promise, or no fix possible; upheld | [known-limits-of-access](known-limits-of-access.md) |
 | KN58 | Every reader may use `service_credentials`. | breaks no promise; upheld | [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
-| KN59 | A foreign page can time a `GET` in an unusual browser. | no fix possible; unchecked | [known-limits-of-access](known-limits-of-access.md) |
+| KN59 | A foreign page can time a `GET` in an unusual browser. | no fix possible; upheld | [known-limits-of-access](known-limits-of-access.md) |
 | KN60 | A command sends its token in clear if anything answers `/health`. | breaks no promise; upheld | [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
-| KN61 | A restore revives a token after 32,768 later revocations. | breaks no promise, or no fix possible; unchecked | [known-limits-of-access](known-limits-of-access.md) |
+| KN61 | A restore revives a token after 32,768 later revocations. | breaks no promise, or no fix possible; upheld | [known-limits-of-access](known-limits-of-access.md) |
 | KN62 | `hexad load` stores a local path for a relative IRI. | breaks no promise; upheld | [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md) |
 
 ## Known: it crashes, hangs or stops serving
@@ -198,24 +206,24 @@ Independent tests found the bugs of the first six tables. Those with `KN` were k
 | bugs | what happens | verdict | journal |
 | --- | --- | --- | --- |
 | KN63 | Reads stop for over 2 s in the checker's timed seeds. | not begun | [checker](../runs/checker.md) |
-| KN64 | On six nodes, one lost shard stops the others. | no fix possible; unchecked | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
+| KN64 | On six nodes, one lost shard stops the others. | no fix possible; upheld | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
 | KN65 | A voter on a full disk cannot catch up. | not begun | [voter-left-behind-on-a-full-disk](voter-left-behind-on-a-full-disk.md) |
 | KN66 | A torn segment on a full disk stopped all reads. It still does if that voter alone has an entry. | partly fixed | [DK7-one-file-keeps-a-cluster-down](DK7-one-file-keeps-a-cluster-down.md) |
-| KN67 | Most voters lose both files that say how far the log went. | no fix possible; unchecked | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
-| KN68 | With two zones, a dead voter keeps its vote. | no fix possible for two voters; unchecked. Not begun for a new zone | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
-| KN69 | After a cold start, the cluster waits for every node. | no fix possible; unchecked | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
-| KN70 | A node's readiness misjudges whether it can be reached. | fixed for a voter that cannot be dialled. One that stays unready breaks no promise; unchecked | [I21-ready-means-reached](I21-ready-means-reached.md) |
+| KN67 | Most voters lose both files that say how far the log went. | no fix possible; upheld | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
+| KN68 | With two zones, a dead voter keeps its vote. | no fix possible for two voters; upheld. Not begun for a new zone | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
+| KN69 | After a cold start, the cluster waits for every node. | no fix possible; upheld | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
+| KN70 | A node's readiness misjudges whether it can be reached. | fixed for a voter that cannot be dialled. One that stays unready breaks no promise; upheld | [I21-ready-means-reached](I21-ready-means-reached.md) |
 | KN71 | A retirement down to one zone keeps a damaged log. | not begun | [last-zone-keeps-a-damaged-replica](last-zone-keeps-a-damaged-replica.md) |
 | KN72 | An old disk without a shard's object orderings cannot be recovered. | not begun | [old-disk-recovered-without-its-hub](old-disk-recovered-without-its-hub.md) |
-| KN73 | Writes stall if a voter has no file descriptors. | not reproduced for one voter, and breaks no promise for most; unchecked | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
+| KN73 | Writes stall if a voter has no file descriptors. | not reproduced for one voter, and breaks no promise for most; upheld | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
 | KN74 | An update of over 50 s gets no turn. | not begun | [replaced-tests](../replaced-tests.md) |
 | KN75 | A large update waits for a split, or stalls beside a silent zone. | not begun | [J51-large-update-stalls](J51-large-update-stalls.md) |
 | KN76 | After a purge, a delete can time out beside many loads. | not begun | [R6-delete-stores-erased-text](R6-delete-stores-erased-text.md) |
-| KN77 | An overruled entry keeps purges refused. | breaks no promise; unchecked | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
+| KN77 | An overruled entry keeps purges refused. | breaks no promise; upheld | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
 | KN78 | A copy begins again, or never catches up. | not begun | [J59-copy-begins-again](J59-copy-begins-again.md) |
 | KN79 | A split doubles the memory of drops, and elections grow the log's state. | not begun | [R2-drops-behind-a-tag](R2-drops-behind-a-tag.md) |
 | KN80 | A node reached its budget once under huge request heads. | not begun | |
-| KN81 | A node with a lowered budget stops at a large commit. | breaks no promise; unchecked | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
+| KN81 | A node with a lowered budget stops at a large commit. | breaks no promise; upheld, but a fix may be possible | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
 | KN82 | A node that could not record said that it was ready, and held up the administrator. | fixed | [LM8-one-reader-fills-the-disk](LM8-one-reader-fills-the-disk.md) |
 | KN160 | After a million drops, further ones get a 429. | not begun | [R2-drops-within-the-history](R2-drops-within-the-history.md) |
 | KN161 | Large pages of Parquet pass the loader's memory. | not begun | [US4-tables-load-wrong-cells](US4-tables-load-wrong-cells.md) |

@@ -10,20 +10,23 @@ Where a row or a part of it has no test, it says so.
 
 | issue | bugs | tests and accounts |
 | --- | --- | --- |
-| A delete against a missing graph can still empty another one. | the rest of SV2 | `one-of-two-computed-sources.py`, `SV2-graph-variable-that-a-subquery-renames.py`, and none for the `EXISTS`. [CL1-sources-of-a-graph-variable](CL1-sources-of-a-graph-variable.md) |
+| A delete against a missing graph can still empty another one. | the rest of SV2, LA2, LA3 | `one-of-two-computed-sources.py`, `source-renamed-in-a-subquery.py`, and none for the others. [CL1-sources-of-a-graph-variable](CL1-sources-of-a-graph-variable.md) |
 | A cut release can replace a whole graph. | KN9, KN10, KN11 | `put-of-a-cut-release.py`, `KN10-load-of-a-cut-release.py`, `KN11-argument-cut-after-its-drop.py`. A fix of the last must also change `fixed/J13-argument-that-was-cut.py`, which reverts such an update. [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md), [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
 | A delete that compares language tags can remove too much. | KN19 | `KN19-delete-spares-no-tag-in-capitals.py`. [language-tags-in-deletes](../language-tags-in-deletes.md) |
 | A dump can displace the last good one. | the rest of KN16 | `KN16-dump-after-a-delete.py`. [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md) |
 | A load can store wrong values and still succeed. | KN36, and a lead | `KN36-lines-of-an-unclosed-literal.py`, `infinite-timestamp.py`. [J32-bad-input-is-stored](J32-bad-input-is-stored.md) |
-| A join with a `SERVICE` at Virtuoso can still lose or invent rows. | SV6, KN28 | None, since it needs Virtuoso. [forms-sent-to-a-service](../forms-sent-to-a-service.md) |
+| A mapping can invent triples. | LA1 | None: nobody has written one. [US4-tables-load-wrong-cells](US4-tables-load-wrong-cells.md) |
+| A join with a `SERVICE` at Virtuoso can still lose rows. | the rest of SV6, KN28 | None, since it needs Virtuoso. [forms-sent-to-a-service](../forms-sent-to-a-service.md) |
 | A `SERVICE` that cuts its answer can be taken for whole. | KN30 | `endpoint-with-a-cap-of-one.py`. [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
+| `SERVICE SILENT` can lose the rows of a path with `+` at Virtuoso. | the rest of SV4, LA4 | `endpoint-that-needs-the-start-of-two-paths.py`. [forms-sent-to-a-service](../forms-sent-to-a-service.md) |
 | A stored name of another store's special graph reads as empty. | KN35 | `J30-stored-name-of-a-special-graph.py`. [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
 | Validation does not follow `owl:imports`. | the rest of US3 | `imported-shapes-are-not-checked.py`. [US2-unchecked-data-conforms](US2-unchecked-data-conforms.md) |
 | A search can miss texts. | KN37, KN38 | `field-in-capitals.py`. KN38 has none, since it is known only from reading. [search-cuts-long-words](search-cuts-long-words.md) |
 | Answers can change across an upgrade without a word. | KN39, KN40 | `KN39-search-before-the-upgrade.py`, and none for the pages. [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md) |
 | JSON-LD departs from its specification in two cases. | KN41 | `KN41-json-ld-follows-propagate-in-an-array.py`, and none for the digits. [json-ld-whole](../json-ld-whole.md) |
-| A write can be applied twice despite its `Idempotency-Key`. | KN26, the rest of KN25 | None: nobody has written one. [KN25-keys-in-backups](KN25-keys-in-backups.md), [workbench-sends-an-update-twice](workbench-sends-an-update-twice.md) |
-| A keyed write can be applied after its repeat got a 403. | SV5 | `SV5-keyed-403-for-graphs.py` |
+| `explain` does not list every axiom that `infer` ignores. | LT7 | `LT7-explain-omits-an-ignored-axiom.py`. [KN32-what-reasoning-and-the-schema-leave-out](KN32-what-reasoning-and-the-schema-leave-out.md) |
+| A write can be applied twice despite its `Idempotency-Key`. | KN26, LT2, the rest of KN25 | `LT2-restore-drops-keys-by-a-clock.py`, and none for the others. [KN25-keys-in-backups](KN25-keys-in-backups.md), [workbench-sends-an-update-twice](workbench-sends-an-update-twice.md) |
+| A keyed write can be applied after a refusal that was final. | LT5, SV5 | `LT5-refused-write-applies-after-a-restore.py`, `SV5-keyed-403-for-graphs.py` |
 | A node can forget a commit that it has shown. | KN4 | None: it is known only from reading. [J7-members-forget-what-they-showed](J7-members-forget-what-they-showed.md) |
 | `hexad recover --roll-back` can bring back a refused write. | KN24 | None, since it needs that version's binary. [J25-torn-note-brings-back-a-refused-write](J25-torn-note-brings-back-a-refused-write.md) |
 | A limited token's `hexad log` may lack a large load after a recovery. | KN44 | None: it is known only from reading. [J28-recovery-loses-a-list-of-graphs](J28-recovery-loses-a-list-of-graphs.md) |
@@ -36,14 +39,14 @@ Where a row or a part of it has no test, it says so.
 | A large update can store erased text again after a purge. | KN47 | `KN47-delete-from-many-graphs-stores-an-erased-name.py`, and none for the other cases. [R6-delete-stores-erased-text](R6-delete-stores-erased-text.md) |
 | A token that is limited to graphs can notice hidden writes. | KN48, KN49 | `KN48-conflict-with-a-load-of-many-hidden-graphs.py`. KN49 is known only from reading. [S18-conflicts-with-hidden-writes](S18-conflicts-with-hidden-writes.md), [KN32-what-reasoning-and-the-schema-leave-out](KN32-what-reasoning-and-the-schema-leave-out.md) |
 | The audit can lack the last moment before a fault. | the rest of KN21 | None: nobody has written one. [audit-kept-like-data](../audit-kept-like-data.md) |
-| The audit's records can have only one copy. | no id | None: it is known only from reading. [audit-kept-like-data](../audit-kept-like-data.md) |
+| The audit's records can have only one copy. | no id | None: the unreadable file showed once, and the rest is known from reading. [audit-kept-like-data](../audit-kept-like-data.md) |
 | A foreign web page can time a query on a cluster without tokens. | KN59 | None: it is known only from reading. [m7-any-web-page-reads](m7-any-web-page-reads.md) |
 
 ## Outages
 
 | issue | bugs | tests and accounts |
 | --- | --- | --- |
-| With bands, a node can fill up beside empty ones. | PM1, PM4 | None yet. [PL1-passing-bytes-split-shards](PL1-passing-bytes-split-shards.md) |
+| A repair can wait for the room of an extra replica. | PM3 | None: nobody has written one. [PL1-passing-bytes-split-shards](PL1-passing-bytes-split-shards.md) |
 | On full cores, reads can stop for up to 12 s. | PK2, KN63, KN89 | `I1-a-fault-on-busy-cores.py`, `alone/PK2-overload-stops-a-reader.py`. [i1-fault-on-busy-cores](i1-fault-on-busy-cores.md), [check-of-running-ahead](../runs/check-of-running-ahead.md) |
 | Losing a zone during a bulk load can stop writes for 3.5 s. | PK1 | `PK1-writes-wait-for-a-lost-lender.py` |
 | Losing all three replicas of one shard can stop the other shards too. | KN64 | `on_six_nodes_a_lost_shard_leaves_the_other_in_service`. [p37-six-nodes-and-a-lost-shard](p37-six-nodes-and-a-lost-shard.md) |
@@ -75,13 +78,12 @@ Where a row or a part of it has no test, it says so.
 | --- | --- | --- |
 | An update can keep getting a 409 beside other writers. | WL1, WL2, KN52, KN74 | `WL1-one-turn-for-the-whole-cluster.py`, `WL2-smaller-update-gets-no-turn.py`, `J49-long-update-gets-no-turn.py`. [J49-large-update-starves](J49-large-update-starves.md) |
 | A slow update can get a 409 for writes that it does not read. | WL3 | `WL3-conflict-with-unrelated-writes.py` |
-| A large update can get a 503 although nothing is down. | RC1, KN75, KN76, PM2 | `RC1-large-update-out-of-time.py`, `J51-large-update-waits-for-a-split.py`. The stall has none, and KN76 is known only from reading. [J51-large-update-stalls](J51-large-update-stalls.md) |
+| A large update can get a 503 although nothing is down. | RC1, KN75, KN76, the rest of PM2 | `RC1-large-update-out-of-time.py`, `J51-large-update-waits-for-a-split.py`. The stall has none, and KN76 is known only from reading. [J51-large-update-stalls](J51-large-update-stalls.md) |
 | A sound update can get the 400 for a missing source. | KN109 | None is expected to fail: the tests of the rules assert these refusals. [needless-refusals](../runs/needless-refusals.md) |
 | A `LIMIT` can make a query time out. | EN3, KN107, KN108 | `EN3-limit-turns-a-seek-into-a-timeout.py`, `KN107-first-page-of-computed-values.py`, `huge-join-of-a-limited-token.py` |
 | Some queries are refused although they would fit. | KN111, KN112 | `J81-longest-sort-keys-come-first.py`. KN112 has none, since it needs the real ontology. [reasoning](../reasoning.md) |
 | A search for a list of some 300 names or more can get a 400. | CL4 | `CL4-search-for-a-long-list.py`. [EN2-two-names-in-one-search](EN2-two-names-in-one-search.md) |
 | A `SERVICE` can be slow or refused. | KN110 | `J31-part-of-a-cut-answer-is-enough.py`. [terms-sent-to-a-service](../terms-sent-to-a-service.md) |
-| A join through a path with `*` or `+` fails at Virtuoso. | SV4 | `endpoint-that-needs-the-start-of-a-path.py`. [forms-sent-to-a-service](../forms-sent-to-a-service.md) |
 | A keyed write can get a 504 in place of its outcome. | KN116 | `a_pipeline_that_keeps_its_socket_full_does_not_keep_the_date_of_its_first_request`. [pipeline-that-fills-its-socket](pipeline-that-fills-its-socket.md) |
 | Some sound JWTs get a 401. | I28v, the rest of CN4 | `I28v-jwt-that-names-ed25519.py`. The others are known only from reading. [CN2-jwts](CN2-jwts.md) |
 | A `timeout` in a form of over 16 KiB is read late. | KN117 | `S10-timeout-in-a-long-form.py`. [S10-jwt-outlasts-the-timeout](S10-jwt-outlasts-the-timeout.md) |

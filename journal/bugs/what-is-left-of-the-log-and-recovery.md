@@ -13,7 +13,6 @@ Each of these has a twin: a history in which every byte and every message that t
 | KN3, KN4 | The same, and a member that showed the write had a stalled disk, or a full one that copies on write. | The same twin. The member's disk has taken nothing. Not to show the commit would stop a node after one ordinary fault, which [was tried](J7-members-forget-what-they-showed.md). |
 | KN5, KN7 | Old folders are a majority, or all that a recovery is given, and no newer node answers. | All nodes stopped when the copies were made. |
 | KN6, KN23 | A zone is recovered while the others are out of reach. | They were destroyed, as the operator has said. Once both sides have written, no one history holds both; the old folders keep theirs. |
-| KN8 | A replica's folder is removed just before a write is acknowledged. | It is removed just after. The write is in two zones' logs in both. |
 | KN15 | A copy of a cluster writes and backs up first, and the original has written nothing since. | The copy is the cluster, after a move to other machines. If both have writes, the restore asks. Format 15 recorded nothing to tell its copies apart. |
 | KN24 | Version 0.2.0 left a torn note. | A finished record was damaged, and its write was acknowledged. The command keeps the write, names it, and needs `--roll-back`. |
 | KN45 | A second recovery from old copies counts lower than the first. | There was no first. Numbers are drawn so that a stranger's is refused; below 2^53, which clients need, two unrelated draws can always meet. |
@@ -34,11 +33,13 @@ Each of these has a twin: a history in which every byte and every message that t
   Writes do stall if most voters can open no file, as they do if most disks fail their writes, and go on afterwards. No client can cause that, since a node keeps a quarter of its descriptors for the log and its peers.
   To hold the note's copy open would gain little: the note itself begins again after 4,096 writes, and no replica could flush. A quota was not tried. One voter that it keeps from opening its log no longer holds up a start.
 - **KN77.** A purge promises that the text is on no disk. A file in `overruled/` may hold that text, and may be the only copy of an acknowledged write. To delete it unasked would break the first promise, and to pass over it that of the purge. So the purge names it.
-- **KN81.** The node stops with a message, and loses nothing. It could go on only by passing its budget.
+- **KN81.** The node stops with a message, and loses nothing. A tester pointed out that it could copy the replica from a peer that is past that commit, which was not tried.
 
 ## Open
 
 - **KN65,** a voter on a full disk cannot catch up. No new attempt was made.
+- **KN8.** We held that a folder which is removed just before a write is acknowledged has a twin that is removed just after. A tester refuted that: the removal can be seen, and goes unnoticed for about a second. The page of promises states that second. No fix was begun.
+- **KN15, for a cluster that was rolled back.** The twin above does not cover it. Not begun.
 - **KN68, the second half; KN71; KN72.** Not begun.
 - **KN79.** A split gives each half all the clears of its shard, and asks for no room. To refuse the split would leave it pending for as long as a tag holds those clears. The fix is for a node's stores to share one list, and was not begun.
   `splits_do_not_multiply_the_clears_that_a_tag_holds` is expected to fail. The log's state still grows with each election, since a folder of any age is compared by those terms, and any commit's number follows from them.
