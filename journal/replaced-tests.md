@@ -756,4 +756,4 @@ It is stricter about an unused `USING`, and about a graph that a delete has empt
 ## What an independent reader said of these
 
 The replacements for the graphs of a plan, the JWT, the budget of the derived structures and `replicas/extras.rs` were found as strict. These were found weaker, and were tightened: the command line's `--axioms` and its warning, two tests of `federation`, and the audit's simulation, whose gaps must now overlap a fault of that disk.
-These stay weaker: the random tests of reasoning always name their axioms' graph, and the model of missing sources accepts either outcome for complex clauses. Nobody has checked the test that replaces the one which demanded that backups have no keys.
+These stay weaker: the random tests of reasoning always name their axioms' graph, and the model of missing sources accepts either outcome for complex clauses. The test of keys in backups lacked one repeat of the test that it replaces, and now has it.

@@ -28,3 +28,6 @@ Each reads a graph without a triple and removes something, as the accidents do.
 - So does a name that reaches `GRAPH` only through a subquery that renames its variable, or one whose `EXISTS` is bound to a variable and then read in an `||`.
 - A variable that a template writes to is excused, as the manual says.
 - An empty graph after `USING` or `WITH` is no source if every pattern is inside a `GRAPH`. The result does not depend on it, and the guide no longer says that it is read.
+
+A second independent test found two more gaps, which 14e1b461 has too. A `UNION` turned off the check that some graph exists, even in a `NOT EXISTS` (LA3); that is fixed, and `fixed/LA3-*.py` shows it.
+A stored name that is looked up only after the `GRAPH ?g` is not checked (LA2). That stays open, since such triples can also just describe the graphs that were found, and taking them for sources refused sound updates (SV3).

@@ -18,3 +18,5 @@ For the last two, the node that calls must know that an update asks. A new field
 
 To refuse every inserted U+FFFD would have been simpler, but public data has that character. To mark repaired text would have changed what queries see.
 **Cost:** such an update fails even if it would have left the damaged row out, unless it does so inside the `SERVICE`.
+
+A second independent test found that a lone path with `+` got no values if a filter read an optional variable, so Virtuoso refused what 14e1b461 answered (LA4). Such a path now gets them, and `fixed/LA4-*.py` shows it.

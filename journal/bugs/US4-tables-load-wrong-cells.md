@@ -24,6 +24,7 @@ The independent test of these fixes found five gaps, which are closed:
 | LD4 | `OPTIONAL { BIND(?other AS ?name) }` erased the cell where `?other` was empty. | The cell stays if the value is missing for want of a cell. `COALESCE()` still unbinds it. |
 | LD6 | A few long lists among empty ones took 1.4 GiB. | Lists, and texts that share their starts, are decoded 16 rows at a time. |
 | LT3 | The fix of LD4 gave the cell back at once, so the `OPTIONAL`'s later steps made triples of it. A second test found that. | It is given back at the `OPTIONAL`'s end. |
+| LA1 | After a split in the same `OPTIONAL`, the later pieces still saw that cell. A third test found that. | The slot is emptied again before the next piece. |
 | LT4 | The fix of LD2 also changed a column's name that has `NaN`, so its note was not found. | Names are compared in the same form. |
 | LD7 | One partition of a Delta table was loaded. | The folders above are looked at too. |
 

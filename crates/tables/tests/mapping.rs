@@ -350,6 +350,9 @@ fn a_column_keeps_its_cell_where_an_optional_does_not_set_it() {
     let noted =
         "CONSTRUCT { :s :p ?code; :was ?was } { OPTIONAL { BIND(?other AS ?code) BIND(?code AS ?was) } }";
     assert_eq!(triples("code,other\na,\n", noted), ["<s> <p> \"a\""]);
+    let split = "CONSTRUCT { :s :was ?was } {
+        OPTIONAL { BIND(?other AS ?code) ?site apf:strSplit (?sites ';') BIND(CONCAT(?site, ?code) AS ?was) } }";
+    assert_eq!(triples("code,other,sites\na,,x;y\n", split), [""; 0]);
     let new_name = "CONSTRUCT { :s :p ?new } { OPTIONAL { FILTER(?lab = 'B') BIND(?lab AS ?new) } }";
     assert_eq!(triples("lab\nA\nB\n", new_name), ["<s> <p> \"B\""]);
 }

@@ -27,11 +27,11 @@ fn a_backup_of_either_kind_has_the_keys_of_just_its_own_writes() {
         assert_eq!((count(&target), answers[0]), (1, answers[1]));
         let other = target.update_request(1, "CLEAR ALL").header("Idempotency-Key", "early");
         assert_eq!(other.send().status, 422);
-        keyed(&target, "late").send().ok();
+        (0..2).for_each(|_| _ = keyed(&target, "late").send().ok());
         assert_eq!(count(&target), 2);
 
         run(&without_data, &["restore", "--no-data", place], 0);
-        keyed(&without_data, "early").send().ok();
+        (0..2).for_each(|_| _ = keyed(&without_data, "early").send().ok());
         assert_eq!(count(&without_data), 1);
     }
 }

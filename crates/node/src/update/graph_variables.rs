@@ -179,7 +179,7 @@ impl<'a> Search<'a> {
             self.groups += 1;
             let context = self.deciding(around);
             // `{ … } UNION { GRAPH ?g { … } }` looks in whatever graphs the store has, and asks for none.
-            let asks_for_none = context.is_empty() && self.unions > 0 && !self.has_using;
+            let asks_for_none = context.is_empty() && self.unions > 0 && !self.has_using && !self.is_tested;
             let context = (context, self.is_tested);
             if !asks_for_none && !self.contexts.contains(&context) {
                 self.contexts.push(context);

@@ -75,8 +75,9 @@ impl Found<'_> {
             P::Filter { inner, expr } => {
                 let (certain, mut read) = (self.certain_in(inner)?, Variables::new());
                 bar_read(expr, &mut read)?;
-                // What Virtuoso does with it for a solution that lacks its variable depends on what else it is sent.
-                if !read.is_subset(&certain) {
+                // What Virtuoso does with it for a solution that lacks its variable depends on what else it is sent. A free path
+                // gets no answer at all without values.
+                if !read.is_subset(&certain) && self.free_path.is_none() {
                     return None;
                 }
                 self.barred.extend(read);

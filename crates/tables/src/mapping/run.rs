@@ -128,7 +128,14 @@ impl<'m> Run<'m> {
                 }
                 Step::Matched => {
                     self.is_matched[position] = true;
-                    self.keep_cells(position);
+                    let kept = self.keep_cells(position);
+                    self.go_on_from(position + 1, sink)?;
+                    // A split inside it may have further pieces.
+                    for slot in kept {
+                        self.slots.0[slot].clear();
+                        self.slots.0[slot].lacks_cell = true;
+                    }
+                    return Ok(());
                 }
             }
         }
@@ -136,17 +143,20 @@ impl<'m> Run<'m> {
     }
 
     /// Gives back their cells to the columns whose names the `OPTIONAL` that ends here has left without a value, for want
-    /// of another cell. Any sooner, its own steps would take them for that value.
-    fn keep_cells(&mut self, position: usize) {
+    /// of another cell. Any sooner, its own steps would take them for that value. Gives the slots that it has filled.
+    fn keep_cells(&mut self, position: usize) -> Vec<usize> {
         let kept = self.mapping.steps.iter().flat_map(|step| match step {
             Step::Optional { end, kept, .. } if *end == position => &kept[..],
             _ => &[],
         });
+        let mut filled = Vec::new();
         for &(from, slot) in kept {
             if self.slots.0[slot].lacks_cell && self.slots.0[slot].fault.is_none() {
                 self.slots.copy(from, slot);
+                filled.push(slot);
             }
         }
+        filled
     }
 
     /// The text in the slot `from`. If there is none, `slot` is left without a value.
