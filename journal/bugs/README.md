@@ -112,13 +112,14 @@ Independent tests found the bugs of the first six tables. Those with `KN` were k
 | PM3 | An extra replica whose node has restarted blocks a repair. | tried and failed | [PL1-passing-bytes-split-shards](PL1-passing-bytes-split-shards.md) |
 | PM5 | Since the fix of LM4, a cluster in format 17 gets no extra replica. | not begun | [placement-at-rest](../placement-at-rest.md) |
 | LT1 | An undefined prefix of JSON-LD still let bad data conform. | fixed | [US2-unchecked-data-conforms](US2-unchecked-data-conforms.md) |
-| LT3, LT4 | The fixes of LD4 and LD2 made up triples, and lost a column's type. | fixed, but see LA1 | [US4-tables-load-wrong-cells](US4-tables-load-wrong-cells.md) |
+| LT3, LT4 | The fixes of LD4 and LD2 made up triples, and lost a column's type. | fixed | [US4-tables-load-wrong-cells](US4-tables-load-wrong-cells.md) |
 | LT6 | Mending overwrote sound records of the audit. | fixed | [AC11-audit-loses-records](AC11-audit-loses-records.md) |
 | LT2, LT5 | A restore drops the keys if its clock is fast, and forgets final refusals. | not begun | [open](open.md) |
 | LT7 | `explain` omits an ignored assertion of a class expression. | not begun | [open](open.md) |
-| LA1 | Since the fix of LT3, a kept cell reaches the later pieces of a split text. | not begun | [open](open.md) |
-| LA2, LA3 | A look-up after `GRAPH ?g`, or a `UNION`, lets a delete pass without its source. | not begun | [open](open.md) |
-| LA4 | Since the fix of SV6, a path with `+` beside a filter on an optional variable fails at Virtuoso. | not begun | [open](open.md) |
+| LA1 | After the fix of LT3, a kept cell reached the later pieces of a split text. | fixed | [US4-tables-load-wrong-cells](US4-tables-load-wrong-cells.md) |
+| LA2 | A look-up after `GRAPH ?g` lets a delete pass without its source. | not begun | [CL1-sources-of-a-graph-variable](CL1-sources-of-a-graph-variable.md) |
+| LA3 | A `UNION` hid that no graph exists. | fixed | [CL1-sources-of-a-graph-variable](CL1-sources-of-a-graph-variable.md) |
+| LA4 | After the fix of SV6, a path with `+` beside a filter on an optional variable failed at Virtuoso. | fixed | [OS1-values-sent-to-a-service](OS1-values-sent-to-a-service.md) |
 
 ## Known: it loses data
 

@@ -10,15 +10,14 @@ Where a row or a part of it has no test, it says so.
 
 | issue | bugs | tests and accounts |
 | --- | --- | --- |
-| A delete against a missing graph can still empty another one. | the rest of SV2, LA2, LA3 | `one-of-two-computed-sources.py`, `source-renamed-in-a-subquery.py`, and none for the others. [CL1-sources-of-a-graph-variable](CL1-sources-of-a-graph-variable.md) |
+| A delete against a missing graph can still empty another one. | the rest of SV2, LA2 | `one-of-two-computed-sources.py`, `source-renamed-in-a-subquery.py`, `LA2-catalogue-after-a-missing-graph.py`, and none for the `EXISTS`. [CL1-sources-of-a-graph-variable](CL1-sources-of-a-graph-variable.md) |
 | A cut release can replace a whole graph. | KN9, KN10, KN11 | `put-of-a-cut-release.py`, `KN10-load-of-a-cut-release.py`, `KN11-argument-cut-after-its-drop.py`. A fix of the last must also change `fixed/J13-argument-that-was-cut.py`, which reverts such an update. [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md), [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
 | A delete that compares language tags can remove too much. | KN19 | `KN19-delete-spares-no-tag-in-capitals.py`. [language-tags-in-deletes](../language-tags-in-deletes.md) |
 | A dump can displace the last good one. | the rest of KN16 | `KN16-dump-after-a-delete.py`. [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md) |
 | A load can store wrong values and still succeed. | KN36, and a lead | `KN36-lines-of-an-unclosed-literal.py`, `infinite-timestamp.py`. [J32-bad-input-is-stored](J32-bad-input-is-stored.md) |
-| A mapping can invent triples. | LA1 | None: nobody has written one. [US4-tables-load-wrong-cells](US4-tables-load-wrong-cells.md) |
 | A join with a `SERVICE` at Virtuoso can still lose rows. | the rest of SV6, KN28 | None, since it needs Virtuoso. [forms-sent-to-a-service](../forms-sent-to-a-service.md) |
 | A `SERVICE` that cuts its answer can be taken for whole. | KN30 | `endpoint-with-a-cap-of-one.py`. [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
-| `SERVICE SILENT` can lose the rows of a path with `+` at Virtuoso. | the rest of SV4, LA4 | `endpoint-that-needs-the-start-of-two-paths.py`. [forms-sent-to-a-service](../forms-sent-to-a-service.md) |
+| `SERVICE SILENT` can lose the rows of a path with `+` at Virtuoso. | the rest of SV4 | `endpoint-that-needs-the-start-of-two-paths.py`. [forms-sent-to-a-service](../forms-sent-to-a-service.md) |
 | A stored name of another store's special graph reads as empty. | KN35 | `J30-stored-name-of-a-special-graph.py`. [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
 | Validation does not follow `owl:imports`. | the rest of US3 | `imported-shapes-are-not-checked.py`. [US2-unchecked-data-conforms](US2-unchecked-data-conforms.md) |
 | A search can miss texts. | KN37, KN38 | `field-in-capitals.py`. KN38 has none, since it is known only from reading. [search-cuts-long-words](search-cuts-long-words.md) |
