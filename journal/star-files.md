@@ -1,5 +1,7 @@
 # Star files: text beside its subject
 
+**They have been deleted.** 5c7501b7 is the last commit that has them, and [the end of this page](#deleted) says why.
+
 **Problem.** A term is stored only on the shard that its hash names. At 133 shards, 22 of a varied query's 54 messages fetched text, and so did one of a short query's three round trips.
 At the full size a typical query [waited 12 of its 61 ms](runs/where-the-time-goes.md) in those calls, for the slowest of a dozen shards, each of which may read its disk.
 
@@ -52,7 +54,7 @@ A range is written again when a quarter of its entries have changed, so a writte
 
 ## How tasks use them
 
-A join [notes](../crates/exec/src/worker/origins.rs) beside which subject it has found each id, for the variables whose text may be wanted. No plan or message changed.
+A join notes beside which subject it has found each id, for the variables whose text may be wanted. No plan or message changed.
 
 - Any fetch of text in that task looks in the stars first, so filters and sort keys run in place. The planner leaves the rows there if a task has up to 1,024.
 - The last tasks bring their text. So do earlier stages of up to 512 rows, since a compound's label is at hand only in the first stage of its star.
@@ -98,12 +100,32 @@ Tests on one machine found why, and more:
 - They [kept purged triples](bugs/QP2-purge-misses-copies.md), and [made loads fail](bugs/PL3-optional-work-gives-way.md). Both are mended.
 
 So `star_files_shards_min` has no default any more, and a node without it removes the files that it finds. That costs a wide cluster one round trip in most queries, where the files had been finished.
-The first two points are not mended: whoever sets it meets them. The code stays until its gain has been measured at size.
+The first two points are not mended: whoever sets it meets them.
 
-## What remains
+## What was left undone
 
 - The subjects that a backward hop finds are on no star of that shard, and neither are the values of a predicate that has over 64.
 - A scan that binds a label long before it is needed still sends its rows to the dictionaries.
 - Each replica fetches its own text. One could copy another's files, for a third of the work, and an extra replica would then have them at once. Until it does, tasks there fetch text that the planner took to be at hand.
 - A first pass of literals alone would serve stars after a quarter of the work.
 - Between two rebuilds, new triples have no copy. One such term in an answer brings its round trip back, though for one call.
+
+## Deleted
+
+They were to stay only if they could be built with the load, within a stated size, and then gained on real machines. They met none of the three.
+
+| | the evidence |
+| --- | --- |
+| never finished at size | 57 GB six minutes after a load of 10 billion triples, and 59 GB 24 minutes later, with as many triples waiting |
+| no bound on their size | 18 to 467 bytes a triple, beside about 35 for the store itself |
+| no gain on real machines | The one figure, 16.4 to 14.3 ms for a look-up, is between builds that differed in more. Writing them took 15 to 20% of the busiest machines. |
+| the most that they could gain | 8 to 12 ms of a typical query's 61, and nothing of the slowest 1%, which compute |
+| what they cost while off | two bugs, a rule in the purge and in the disk's accounts, and branches in the planner and in every join |
+
+Building them with the load would have added a shuffle of all text to a load that already takes six times its limit.
+
+- A store removes any `*.stars` when it opens, before it syncs its folder, since a purge no longer looks for them. `star_files_are_removed_at_the_start` shows it on a folder that 14e1b461 wrote.
+- During a rolling upgrade an old node may still ask for a star file's text. A new one answers with an error, as to any message that it does not know. The old one then asks another replica, or does without that file.
+  An old entry node may ask an early stage to bring text. That was always a wish, so it gets none and fetches the text itself.
+- `star_files_shards_min` is refused like any unknown setting.
+- The purge's test `no_kind_of_file_links_two_terms_afterwards_although_both_stay_in_use` has lost that kind of file. It fails on any kind that it does not know.

@@ -16,4 +16,4 @@ An extra that has data is never dropped while its copy has no other sound replic
 
 **Cost.** A load that does not fit even then fails up to 15 s later.
 
-**Tests.** In `crates/node/tests/replicas/at_rest.rs`, and `they_give_their_room_to_a_load` in `stars.rs` beside it.
+**Tests.** In `crates/node/tests/replicas/at_rest.rs`. That of star files went [with them](../star-files.md#deleted).

@@ -422,7 +422,7 @@ def audited(cluster: Cluster) -> None:
 
 
 def star_files(cluster: Cluster) -> None:
-    """Has enough shards for star files, which format 17 writes by default."""
+    """Has enough shards for star files, which only builds of format 17 write by default."""
     cluster.found(3, "shards=32", "flush_interval=1s")
     cluster.write_in_every_way("first")
     cluster.load(samples("starred", 3000))

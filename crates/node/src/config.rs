@@ -80,12 +80,6 @@ pub struct Settings {
     pub demand_window: Duration,
     /// Merges write files of a 64th of their shard, and at most 256 MiB, but of at least this size.
     pub piece_bytes_min: u64,
-    // Off by default. Star files save most queries of a wide cluster one round trip, of the three or four that they take. They are
-    // off because on shards of 10 GB they never came near their end, so that no gain has been measured there, and because long
-    // texts make them take up to 467 bytes a triple. Turn them on, with 32, where shards are small, texts are short and the
-    // network is slow. See journal/star-files.md.
-    /// From this many shards on, each replica keeps a copy of the text of its subjects' triples.
-    pub star_files_shards_min: Option<usize>,
     /// How fast one node sends files to replicas that are being built, unless its queries are waiting.
     pub copy_bytes_per_second: u64,
     /// How fast one node re-reads its own files in search of corruption.
@@ -136,7 +130,6 @@ impl Default for Settings {
             extra_replicas_from_waits_ms: 500,
             demand_window: Duration::from_secs(15),
             piece_bytes_min: hexad_store::PIECE_BYTES_MIN,
-            star_files_shards_min: None,
             copy_bytes_per_second: 256 << 20,
             scrub_bytes_per_second: 2 << 20,
             flush_interval: Duration::from_secs(30),

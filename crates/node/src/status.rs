@@ -209,12 +209,7 @@ impl Node {
             can_vote,
             commit: self.log().known_commit(),
             layout_version: layout.version,
-            // Star files give way to anything else.
-            free_bytes: self
-                .env()
-                .disk
-                .checked_free_bytes()
-                .saturating_add(self.replicas().star_stats().bytes),
+            free_bytes: self.env().disk.checked_free_bytes(),
             disk_sickness,
             has_kept_failing: self.replicas().have_kept_failing(),
             log_problem: log.problem,

@@ -220,13 +220,6 @@ fn add_node(page: &mut Page, server: &Server) {
         "Terms that wait for those, and are scanned.",
         unindexed_bytes,
     );
-    let stars = server.node.replicas().star_stats();
-    page.gauge(
-        "hexad_star_files_bytes",
-        "The size of the star files, which save calls for text.",
-        stars.bytes,
-    );
-    page.gauge("hexad_star_files_waiting_triples", "Triples that wait for those.", stars.waiting_entries);
 }
 
 fn add_resources(page: &mut Page, server: &Server) {

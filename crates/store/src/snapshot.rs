@@ -13,7 +13,6 @@ use crate::entry::Key;
 use crate::memtable::Memtable;
 use crate::run::{IndexRun, Runs};
 use crate::scan::Request;
-use crate::stars::StarFiles;
 use crate::store::Layers;
 use crate::tally::KeptCounts;
 use crate::{Estimate, Matches, Scan};
@@ -38,7 +37,6 @@ pub(crate) struct View {
     pub memory: Memory,
     pub kept_counts: Arc<KeptCounts>,
     pub shelf: Arc<Shelf>,
-    pub stars: Arc<StarFiles>,
 }
 
 impl View {

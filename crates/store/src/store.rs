@@ -19,7 +19,6 @@ use crate::piece::RUN_EXTENSION;
 use crate::purge::{Hidden, Purged};
 use crate::run::Runs;
 use crate::snapshot::View;
-use crate::stars::StarFiles;
 use crate::tally::KeptCounts;
 use crate::unlisted::Unlisted;
 use crate::{Cache, Retained, Snapshot};
@@ -36,6 +35,8 @@ const OVERDRAFT_PARTS: usize = 4;
 const PINNED_PARTS: usize = 4;
 /// Then no memtable is merged that has one part in this many of the pool, since snapshots would keep both copies.
 const PINNED_MERGE_PARTS: usize = 64;
+/// That of the copies of text which a folder of format 17 may have. Nothing reads them, and a purge must leave none.
+const STARS_EXTENSION: &str = ".stars";
 
 /// What a snapshot reads. It is replaced, never changed.
 #[derive(Clone, Default)]
@@ -89,7 +90,6 @@ pub struct ShardStore {
     pub(crate) cache: Cache,
     pub(crate) kept_counts: Arc<KeptCounts>,
     pub(crate) shelf: Arc<Shelf>,
-    pub(crate) stars: Arc<StarFiles>,
     pub(crate) next_run_number: AtomicU64,
     pub(crate) before_sync: Option<BeforeSync>,
     /// See [`ShardStore::set_shares_files`].
@@ -131,8 +131,11 @@ impl ShardStore {
         Ok(store)
     }
 
-    /// Removes the runs that a crash left unlisted. It must come before the first change to the store.
+    /// Removes the runs that a crash left unlisted, and any star files. It must come before the first change to the store.
     pub fn remove_leftovers(&self) -> Result<()> {
+        let mut obsolete =
+            self.disk.list(&self.dir)?.into_iter().filter(|name| name.ends_with(STARS_EXTENSION));
+        obsolete.try_for_each(|name| self.disk.remove(format!("{}/{name}", self.dir)))?;
         // A process that was killed may have left a manifest that is visible but not yet durable.
         self.disk.sync_dir(&self.dir)?;
         self.on_disk.lock().manifest.remove_unlisted_runs(&self.disk, &self.dir)
@@ -182,7 +185,6 @@ impl ShardStore {
             cache: cache.clone(),
             kept_counts: Arc::new(KeptCounts::new(cache)),
             shelf: Arc::new(Shelf::new(cache)),
-            stars: Arc::default(),
             next_run_number: manifest.next_run_number.into(),
             before_sync: None,
             shares_files: false.into(),
@@ -386,7 +388,6 @@ impl ShardStore {
             horizon,
             kept_counts: self.kept_counts.clone(),
             shelf: self.shelf.clone(),
-            stars: self.stars.clone(),
             layers,
             overlays: Vec::new(),
             clears,

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use hexad_model::{Id, Inline, Result, TermParts, TermRef};
 use hexad_runtime::{File, Memory, Pool};
-use hexad_store::{Cache, for_each_star_term_in, for_each_term_in, has_entry_with};
+use hexad_store::{Cache, for_each_term_in, has_entry_with};
 
 /// Those of `files` that have `text` in their bytes or their terms, or as the id of a long number.
 /// A word file is made from its run alone, and so counts
@@ -17,9 +17,6 @@ pub fn files_with(text: &str, files: &BTreeMap<impl AsRef<Path>, Vec<u8>>) -> Re
         let mut has_it = String::from_utf8_lossy(bytes).contains(text);
         if path.extension().is_some_and(|it| it == "words") {
             has_it |= verdicts.get(&path.with_extension("run")) != Some(&false);
-        } else if path.extension().is_some_and(|it| it == "stars") {
-            let file = File::in_memory(bytes.clone(), memory.empty(Pool::Query));
-            for_each_star_term_in(file, &cache, |term| has_it |= term.encoded().contains(text))?;
         } else {
             let file = File::in_memory(bytes.clone(), memory.empty(Pool::Query));
             for_each_term_in(file, 0, &cache, &mut |_, _, term| has_it |= term.encoded().contains(text))?;

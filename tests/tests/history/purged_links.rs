@@ -6,7 +6,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 
-use hexad_model::{Id, ShardId};
+use hexad_model::Id;
 use hexad_runtime::{File, Memory, Pool};
 use hexad_store::{Cache, for_each_term_in, has_entry_with};
 use hexad_tests::{Cluster, contents, wait_until};
@@ -26,8 +26,6 @@ type Files = BTreeMap<PathBuf, Vec<u8>>;
 enum Kind {
     /// By an entry with both ids. A run of the dictionary has terms alone.
     Run,
-    /// By having the text on the donor's shard, where no other subject has it.
-    Stars,
     /// It cannot, since it is made from one run of the dictionary.
     Words,
     /// By having the text or the number at all. Nobody has written either since the purge.
@@ -42,9 +40,8 @@ fn kind_of(path: &Path) -> Kind {
     match (&parts[..], path.extension().and_then(|it| it.to_str())) {
         (["audit", ..], _) => Kind::Audit,
         (["shards", _, _], Some("run")) | (["loads", _, _, _], None) => Kind::Run,
-        (["shards", _, _], Some("stars")) => Kind::Stars,
         (["shards", _, _], Some("words")) => Kind::Words,
-        (["shards", _, "manifest"] | ["log", "layout" | "incarnations"], _)
+        (["shards", _, "manifest" | "manifest.tmp"] | ["log", "layout" | "incarnations"], _)
         | (["log", "voter", "base" | "ballot" | "committed" | "synced" | "last-synced"], _)
         | (["log", "voter", _], Some("segment" | "keys"))
         | (["identity.json" | "identity.copy" | "last-commit" | "shown-commits" | "announced" | "lock"], _) => {
@@ -86,11 +83,6 @@ fn kinds_with_link(files: &Files) -> BTreeSet<Kind> {
         Kind::Run => objects.iter().any(|&object| {
             has_entry_with(open(bytes, &memory), &[donor, object], &Cache::new(&memory)).unwrap()
         }),
-        Kind::Stars => {
-            let folder = path.parent().unwrap().file_stem().unwrap();
-            let shard: ShardId = folder.to_str().unwrap().parse().unwrap();
-            (shard.start..shard.end).contains(&donor.bucket()) && with_object.contains(path)
-        }
         Kind::Words => !files.contains_key(&path.with_extension("run")),
         Kind::Plain => with_object.contains(path),
         Kind::Audit => false,
@@ -107,27 +99,28 @@ fn load(cluster: &Cluster, triples: impl Iterator<Item = String>) {
 
 #[test]
 fn no_kind_of_file_links_two_terms_afterwards_although_both_stay_in_use() {
-    let builder = Cluster::builder().nodes(3).set("shards", "4").set("star_files_shards_min", "4");
+    let builder = Cluster::builder().nodes(3).set("shards", "4");
     let cluster = builder.set("review_interval", "100ms").set("flush_interval", "1s").start();
     let facts = |who: &str| format!("<{who}> <urn:has> '{DIAGNOSIS}', {MARKER} .");
     let insert =
         format!("INSERT DATA {{ {} {} <{DONOR}> <urn:age> 61 }}", facts(DONOR), facts("urn:donor:other"));
     cluster.update_request(1, &insert).header("Idempotency-Key", "first").send().ok();
-    // So many that the deletion is no reason to write a star file again.
     load(&cluster, (0..400).map(|it| format!("<urn:sample:{it}> <urn:note> \"sample {it}\" .\n")));
-    let is_done = |id| {
-        cluster.metric(id, "hexad_star_files_bytes") > 0.0
-            && cluster.metric(id, "hexad_star_files_waiting_triples") == 0.0
-    };
-    let kinds_on = |id| {
+    let files_on = |id| {
         cluster.pause(id);
         let files = files_of(&cluster, id);
         cluster.resume(id);
-        kinds_with_link(&files)
+        files
     };
-    wait_until("the star files are written", || cluster.ids().into_iter().all(is_done));
+    let kinds_on = |id| kinds_with_link(&files_on(id));
+    wait_until("runs have the link", || {
+        let mut runs = files_on(1);
+        runs.retain(|path, _| path.extension().is_some_and(|it| it == "run"));
+        let has_term = |text| !files_with(text, &runs).unwrap().is_empty();
+        has_term(DONOR) && has_term(DIAGNOSIS) && kinds_with_link(&runs).contains(&Kind::Run)
+    });
     update(&cluster, &format!("DELETE DATA {{ {} }}", facts(DONOR)));
-    assert!(kinds_on(1).is_superset(&[Kind::Run, Kind::Stars, Kind::Plain].into()), "{:?}", kinds_on(1));
+    assert!(kinds_on(1).is_superset(&[Kind::Run, Kind::Plain].into()), "{:?}", kinds_on(1));
 
     run(&cluster, &["purge"]).unwrap();
     cluster.ids().into_iter().for_each(|id| assert_eq!(kinds_on(id), [].into(), "node {id}"));

@@ -80,6 +80,17 @@ fn a_lone_node_opens_whole_and_takes_writes() {
     opens_whole_and_takes_writes("bca937f/one_node");
 }
 
+/// They hold copies of text, which no purge would reach.
+#[test]
+fn star_files_are_removed_at_the_start() {
+    let old = OldFolder::at_a_free_port("format-17/star_files");
+    let star_files = |node| shard_files(&old.cluster, node, "stars").count();
+    assert!(old.cluster.ids().into_iter().all(|node| star_files(node) > 0));
+    old.cluster.up();
+    assert_eq!(Vec::from_iter(old.cluster.ids().into_iter().map(star_files)), [0; 3]);
+    old.check();
+}
+
 fn opens_whole_and_takes_writes(name: &str) {
     let mut old = OldFolder::at_its_own_port(name);
     match name.strip_prefix("format-").map(|rest| Format(rest[..2].parse().unwrap())) {
@@ -321,19 +332,23 @@ fn run(cluster: &Cluster, args: &[&str]) -> Vec<u8> {
 const DAMAGE: &[u8] = b"damaged!";
 
 /// Of a node that runs, this may miss some.
-fn runs(cluster: &Cluster, node: NodeId) -> impl Iterator<Item = std::path::PathBuf> {
+fn shard_files(
+    cluster: &Cluster,
+    node: NodeId,
+    extension: &'static str,
+) -> impl Iterator<Item = std::path::PathBuf> {
     let list = |folder| fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
     let files = list(cluster.data_dir(node).join("shards")).flat_map(list);
-    files.filter(|path| path.extension().is_some_and(|it| it == "run"))
+    files.filter(move |path| path.extension().is_some_and(|it| it == extension))
 }
 
 fn damage_runs(cluster: &Cluster, node: NodeId) {
-    for path in runs(cluster, node) {
+    for path in shard_files(cluster, node, "run") {
         fs::File::options().write(true).open(path).unwrap().write_all(DAMAGE).unwrap();
     }
     assert!(has_damage(cluster, node), "node {node} has no runs");
 }
 
 fn has_damage(cluster: &Cluster, node: NodeId) -> bool {
-    runs(cluster, node).any(|path| fs::read(path).is_ok_and(|bytes| bytes.starts_with(DAMAGE)))
+    shard_files(cluster, node, "run").any(|path| fs::read(path).is_ok_and(|bytes| bytes.starts_with(DAMAGE)))
 }

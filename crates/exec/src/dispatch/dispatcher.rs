@@ -51,9 +51,7 @@ impl<'a> Dispatcher<'a> {
     }
 
     pub fn shard_layout(&self) -> ShardLayout {
-        let mut layout = ShardLayout::new(&self.layout, self.context.header.commit, self.near_shard);
-        layout.has_stars = self.context.worker.host.expects_star_files(&self.layout);
-        layout
+        ShardLayout::new(&self.layout, self.context.header.commit, self.near_shard)
     }
 
     /// Acts on what the `usage` says of nodes, and gives the rest.

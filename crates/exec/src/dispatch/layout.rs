@@ -13,14 +13,11 @@ pub(crate) struct ShardLayout {
     pub commit: Commit,
     /// For rows that could be anywhere: the entry node's own shard, if it has one.
     pub near_shard: ShardIndex,
-    /// Whether tasks can be expected to have the text of their subjects' triples.
-    pub has_stars: bool,
 }
 
 impl ShardLayout {
     pub(super) fn new(whole: &Arc<Layout>, commit: Commit, near_shard: ShardIndex) -> Self {
-        let (hubs, format) = (whole.hubs.clone(), whole.format);
-        Self { whole: whole.clone(), hubs, format, commit, near_shard, has_stars: false }
+        Self { whole: whole.clone(), hubs: whole.hubs.clone(), format: whole.format, commit, near_shard }
     }
 
     pub fn shards(&self) -> usize {

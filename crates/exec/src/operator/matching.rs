@@ -160,10 +160,6 @@ impl Operator for IndexJoin<'_> {
             keep_entries(matches, pattern.prefix_len(), &kept);
         }
         sweep.accept(pattern, matches);
-        if let (Some(origins), None) = (site.origins(), &sweep.counts) {
-            let row_of = |key| sweep.groups.as_ref().map_or(key, |groups| groups.rows_of(key as usize)[0]);
-            origins.note_matches(pattern, &sweep.batch, matches, row_of);
-        }
         Ok(Step::Worked)
     }
 

@@ -11,7 +11,6 @@ use hexad_store::Snapshot;
 use super::{Copies, Federation, GraphState, Terms, Verdicts, Workspace};
 use crate::physical::{Dataset, RelationId, ShardIndex, Test};
 use crate::rows::{Batch, Buffer};
-use crate::worker::Origins;
 
 /// One task, as its operators see it: the store, the dictionaries, a core, and the memory of its [`Workspace`].
 pub(crate) trait Site: Deref<Target = Workspace> + Sync {
@@ -28,11 +27,6 @@ pub(crate) trait Site: Deref<Target = Workspace> + Sync {
     fn tasks_running(&self) -> usize;
     /// A failure that another replica would not have.
     fn cannot(&self, reason: &str) -> Error;
-
-    /// Where a join notes beside which subjects it has found its ids, if their text can be had from there.
-    fn origins(&self) -> Option<&Origins> {
-        None
-    }
 
     /// Accounts for handling some `rows`, and says whether the morsel is used up. Fails if the query was abandoned.
     fn charge(&self, rows: usize) -> Result<bool>;

@@ -1,7 +1,7 @@
 //! One step of a pipeline, and what the planner and the workers need to know about it.
 
 use hexad_model::{Id, Inline};
-use hexad_plan::{Remote, TieBreakers, Var, VarSet};
+use hexad_plan::{Remote, TieBreakers, Var};
 use hexad_sparql::Expr;
 use serde::{Deserialize, Serialize};
 
@@ -192,37 +192,6 @@ impl Op {
     /// Whether it may leave some of its input unread.
     pub fn stops_early(&self) -> bool {
         matches!(self, Self::Slice { .. } | Self::Truncate(_) | Self::Enough(_))
-    }
-
-    /// Adds the variables whose text it reads.
-    pub fn add_text_vars(&self, vars: &mut VarSet) {
-        match self {
-            Self::Filter(expr) | Self::Extend { expr, .. } => vars.extend(expr.columns_needing_terms()),
-            Self::SortKeys { keys, .. } | Self::SortKeysWithin { keys, .. } => {
-                vars.extend(keys.iter().flat_map(|(key, _)| key.columns()));
-            }
-            Self::Reduce(Reduce { fold: Fold::Aggregates(functions), .. }) => {
-                vars.extend(functions.iter().flat_map(|it| &it.argument).flat_map(Expr::columns));
-            }
-            Self::Nested { ops, .. } => ops.iter().for_each(|op| op.add_text_vars(vars)),
-            Self::Union(arms) => arms.iter().flatten().for_each(|op| op.add_text_vars(vars)),
-            _ => {}
-        }
-    }
-
-    /// Whether it finds the variable's values among the triples of given subjects, on their shard.
-    pub fn finds_in_stars(&self, var: Var) -> bool {
-        match self {
-            Self::Match(pattern) => {
-                pattern
-                    .subject_column()
-                    .is_some_and(|column| !matches!(pattern.places[column], Place::Free(_)))
-                    && pattern.free().any(|(_, free)| free == var)
-            }
-            Self::Nested { ops, .. } => ops.iter().any(|op| op.finds_in_stars(var)),
-            Self::Union(arms) => arms.iter().all(|ops| ops.iter().any(|op| op.finds_in_stars(var))),
-            _ => false,
-        }
     }
 
     /// False only if it surely has no use for the variable's column.

@@ -2,7 +2,7 @@
 
 use std::ops;
 
-use hexad_model::{Id, Order, Side};
+use hexad_model::{Id, Order};
 use hexad_plan::Var;
 use serde::{Deserialize, Serialize};
 
@@ -63,11 +63,6 @@ impl Match {
             .iter()
             .map_while(|place| if let Place::Const(id) = place { Some(*id) } else { None })
             .collect()
-    }
-
-    /// Where the subject is in `places`, if it reads the subject's shard.
-    pub fn subject_column(&self) -> Option<usize> {
-        self.order.positions().iter().position(|&it| it == 0).filter(|_| self.order.side() == Side::Subject)
     }
 
     /// The variable by which the entries of one prefix are sorted.

@@ -256,7 +256,6 @@ impl Planner<'_> {
         if let Some((filter, read)) = due
             && let [var] = read.to_vec()[..]
             && !fragment.ends_with_scan_of_object(var)
-            && !self.is_text_in_stars(&fragment, var, fragment.rows / FILTER_SELECTIVITY)
             && (self.is_filtered_text_far(&fragment, stages) || self.is_worth_sifting(&fragment, filter))
             && self.has_text(&group.triples, var).await?
         {

@@ -107,8 +107,6 @@ pub(crate) struct Planner<'a> {
     /// Set while the search for a page goes through all that one node reaches: the variables that have one value each. A closure
     /// that starts from one of those, or from a constant, then has no cap.
     whole_reach_of: Option<VarSet>,
-    /// The variables whose text the entry node will read, if stages are to bring it early.
-    answer_text: VarSet,
     /// Whether stages are traced.
     is_analysed: bool,
     trace: Trace,
@@ -156,7 +154,6 @@ impl<'a> Planner<'a> {
             next_var: program.names.len(),
             truncated: false,
             whole_reach_of: None,
-            answer_text: VarSet::default(),
             is_analysed: false,
             trace: Trace::default(),
             so_far: None,
@@ -168,7 +165,6 @@ impl<'a> Planner<'a> {
 
     /// Brings the query's solutions here, and gives them with the operators that make the answer of them.
     pub async fn last_rows(&mut self, select: &Select) -> Result<(Arc<Buffer>, Vec<Op>)> {
-        self.expect_answer(select);
         let is_whole = self.path_parts(select).is_none();
         if is_whole
             && select.offset > 0

@@ -20,8 +20,7 @@ const FETCHED_TERMS_MAX: f64 = 256.0;
 impl Planner<'_> {
     /// The fragment that comes back has one branch and no work left, or is empty.
     pub(super) async fn run(&mut self, fragment: Fragment, route: Route) -> Result<Fragment> {
-        let text_columns = self.early_text(&fragment);
-        self.run_with_text(fragment, route, &text_columns).await
+        self.run_with_text(fragment, route, &[]).await
     }
 
     /// As [`Self::run`]. Shards may send along what they have of the text of `text_columns`.

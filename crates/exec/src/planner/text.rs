@@ -21,51 +21,12 @@ const SORT_KEYS_MAX: usize = 3;
 /// Fetching this many terms costs more than a task does.
 const SIFTED_ROWS_PER_SHARD_MIN: f64 = 2_000.0;
 
-/// Each star may be a read of the disk, so a task with more rows than this had better share them out among all shards.
-const STAR_ROWS_PER_TASK_MAX: f64 = 1_024.0;
-/// A stage before the last brings its text if it is expected to give at most so many rows.
-const EARLY_ROWS_MAX: f64 = 512.0;
-/// The best rows of all tasks bring their text if they are at most so many for each that is in the answer. That one would
-/// take a call or two, and a star costs a fraction of a call.
-const ROWS_PER_ANSWERED_MAX: f64 = 10.0;
-
 impl Planner<'_> {
-    pub(super) fn expect_answer(&mut self, select: &Select) {
-        if self.layout.has_stars {
-            self.answer_text = select.sorted_by().with(select.columns.iter().copied());
-        }
-    }
-
-    /// The columns whose text a stage before the last brings to the entry node, since no later task may have it.
-    pub(super) fn early_text(&self, rows: &Fragment) -> Vec<Var> {
-        if self.answer_text.is_empty() || rows.rows > self.tuned(EARLY_ROWS_MAX) {
-            return Vec::new();
-        }
-        let is_at_hand = |&var: &Var| {
-            rows.site() == Site::Home(var)
-                || rows.branches.iter().flat_map(|it| &it.ops).any(|op| op.finds_in_stars(var))
-        };
-        self.answer_text.intersection(&rows.vars).iter().filter(is_at_hand).collect()
-    }
-
     /// The columns whose text the last stage of `select` brings with its `rows`.
     pub(super) fn last_text<'s>(&self, rows: &Fragment, select: &'s Select) -> &'s [Var] {
         let tasks = rows.shards(self.near_shard).len() as f64;
-        let is_worth_it = |needed: u64| {
-            let sent = rows.rows.min(tasks * needed as f64);
-            sent <= needed as f64 * if self.layout.has_stars { ROWS_PER_ANSWERED_MAX } else { 1.0 }
-        };
+        let is_worth_it = |needed: u64| rows.rows.min(tasks * needed as f64) <= needed as f64;
         if select.offset == 0 && select.rows_needed().is_none_or(is_worth_it) { &select.columns } else { &[] }
-    }
-
-    /// Whether the fragment's tasks will find the text of `var`, for so many `rows`, in their own star files.
-    pub(super) fn is_text_in_stars(&self, fragment: &Fragment, var: Var, rows: f64) -> bool {
-        self.are_stars_few(rows, fragment.shards(self.near_shard).len() as f64)
-            && fragment.branches.iter().all(|branch| branch.ops.iter().any(|op| op.finds_in_stars(var)))
-    }
-
-    fn are_stars_few(&self, rows: f64, tasks: f64) -> bool {
-        self.layout.has_stars && rows <= tasks * self.tuned(STAR_ROWS_PER_TASK_MAX)
     }
 
     /// Whether so many `tasks` would make more calls for so many `terms` than so many further `stages` would.
@@ -97,11 +58,7 @@ impl Planner<'_> {
             return Ok(false);
         };
         drop(read);
-        let tasks = shards_reached(rows, self.shards() as f64);
-        let is_in_stars =
-            self.are_stars_few(rows, tasks) && star.triples.iter().all(|it| it.subject == centre);
-        Ok(!is_in_stars
-            && self.is_text_far(tasks, rows, STAR_STAGES)
+        Ok(self.is_text_far(shards_reached(rows, self.shards() as f64), rows, STAR_STAGES)
             && self.has_text(&star.triples, var).await?)
     }
 
@@ -135,7 +92,6 @@ impl Planner<'_> {
             for key in select.order.iter().take(keys) {
                 if let Expr::Column(var) = key.formula.expr
                     && rows.site() != Site::Home(var)
-                    && !self.is_text_in_stars(&rows, var, rows.rows)
                     && !(required.sorted_by_object && rows.ends_with_scan_of_object(var))
                     && triples.iter().flat_map(Triple::vars).any(|bound| bound == var)
                     && self.has_text(triples, var).await?

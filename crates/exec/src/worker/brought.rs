@@ -1,10 +1,10 @@
-//! The text that the calls of an attempt bring along with their rows, and that of the values which its query lists.
+//! The text that the last calls of an attempt bring along with their rows, and that of the values which its query lists.
 //!
 //! It is not put into the node's cache, which could drop it before it is used. The next such call would bring it again anyway.
 
-use hexad_model::{Error, Id, Placement, Result, TermList, TermRef};
+use hexad_model::{Error, Id, Result, TermList, TermRef};
 use hexad_plan::Var;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::Context;
@@ -17,16 +17,9 @@ use crate::rows::Batch;
 /// A task sends its shard's part of so much text unasked, within bounds. It is not reserved, and the entry node may have it already.
 const STAGE_BYTES_MAX: usize = 1 << 20;
 const TASK_BYTES_MAX: (usize, usize) = (4 << 10, 32 << 10);
-/// A last task that has stars can spare the entry node all its calls, and sends more where every node has the memory.
-const STAR_STAGE_PARTS: usize = 256;
-const STAR_STAGE_BYTES_MAX: usize = 8 << 20;
-const STAR_TASK_BYTES_MAX: usize = 128 << 10;
-/// The rows of an earlier stage may never reach the answer.
-const EARLY_TASK_BYTES_MAX: usize = 8 << 10;
 const TERM_BYTES_USUAL: usize = 48;
 /// Of more cells than this for each term that it may send, it does not even look which terms they have.
 const CELLS_PER_TERM_MAX: usize = 16;
-const CELLS_MAX: usize = 12 << 10;
 /// An entry of a table that may just have doubled.
 const ENTRY_BYTES: usize = 40;
 
@@ -61,25 +54,17 @@ impl BroughtText {
 pub(super) struct Bringing<'a> {
     context: &'a Context,
     columns: &'a [Var],
-    is_last: bool,
     bytes_max: usize,
     ids: Vec<Id>,
 }
 
 impl<'a> Bringing<'a> {
-    pub fn new(context: &'a Context, output: &'a Output, placement: &Placement) -> Self {
+    pub fn new(context: &'a Context, output: &'a Output) -> Self {
         // The text is cached as it is read, so it must not come from uncommitted changes.
-        let columns = if context.header.id.overlay.is_some() { &[] } else { &output.text_columns[..] };
-        let (is_last, share) = (output.is_for_entry(), |stage_bytes| stage_bytes / context.shards());
-        let bytes_max = if is_last && context.origins.is_some() {
-            let budget_bytes = placement.smallest_budget(context.worker.env.memory.budget());
-            let stage_bytes = (budget_bytes / STAR_STAGE_PARTS).clamp(STAGE_BYTES_MAX, STAR_STAGE_BYTES_MAX);
-            share(stage_bytes).clamp(TASK_BYTES_MAX.0, STAR_TASK_BYTES_MAX)
-        } else {
-            share(STAGE_BYTES_MAX)
-                .clamp(TASK_BYTES_MAX.0, if is_last { TASK_BYTES_MAX.1 } else { EARLY_TASK_BYTES_MAX })
-        };
-        Self { context, columns, is_last, bytes_max, ids: Vec::new() }
+        let is_brought = output.is_for_entry() && context.header.id.overlay.is_none();
+        let columns = if is_brought { &output.text_columns[..] } else { &[] };
+        let bytes_max = (STAGE_BYTES_MAX / context.shards()).clamp(TASK_BYTES_MAX.0, TASK_BYTES_MAX.1);
+        Self { context, columns, bytes_max, ids: Vec::new() }
     }
 
     fn terms_max(&self) -> usize {
@@ -88,46 +73,35 @@ impl<'a> Bringing<'a> {
 
     pub fn add(&mut self, rows: &Batch) {
         let cells = || self.columns.iter().filter_map(|&var| rows.get(var));
-        if self.ids.len() + cells().count() * rows.len
-            > (self.terms_max() * CELLS_PER_TERM_MAX).min(CELLS_MAX)
-        {
+        if self.ids.len() + cells().count() * rows.len > self.terms_max() * CELLS_PER_TERM_MAX {
             (self.columns, self.ids) = Default::default();
         } else {
             self.ids.extend(cells().flatten().filter(|id| id.is_stored()));
         }
     }
 
-    /// The terms that the task can have without a call, if they are few: those in its shard's stars, those that its shard stores,
-    /// and those that its node has cached, as it has after a filter on them.
+    /// The terms that the task can have without a call, if they are few: those that its shard stores, and
+    /// those that its node has cached, as it has after a filter on them.
     pub fn finish(self) -> Result<Option<(Vec<Id>, TermList)>> {
-        let (terms_max, Self { context, is_last, bytes_max, ids: mut wanted, .. }) = (self.terms_max(), self);
+        let (terms_max, Self { context, bytes_max, ids: mut wanted, .. }) = (self.terms_max(), self);
         if wanted.is_empty() {
             return Ok(None);
         }
         wanted.sort_unstable();
         wanted.dedup();
         let (mut ids, mut terms) = (Vec::new(), TermList::default());
-        context.read_stars(wanted.iter().copied(), terms_max, bytes_max, &mut ids, &mut terms);
-        if !ids.is_empty() {
-            let found = FxHashSet::from_iter(ids.iter().copied());
-            wanted.retain(|id| !found.contains(id));
-        }
         let others: SmallVec<[Id; 64]> =
             wanted.extract_if(.., |id| context.router.home(*id) != context.shard).collect();
         let (texts, mut own) = (&context.worker.texts, TermList::default());
-        if ids.len() + wanted.len() <= terms_max {
-            let room_bytes = bytes_max.saturating_sub(terms.size_bytes());
-            match texts.read_through(context.snapshot(), &wanted, room_bytes, &mut own) {
-                Ok(true) => {
-                    ids.extend(wanted);
-                    terms.append(own);
-                }
+        if wanted.len() <= terms_max {
+            match texts.read_through(context.snapshot(), &wanted, bytes_max, &mut own) {
+                Ok(true) => (ids, terms) = (wanted, own),
                 // A restarted replica may lack a term that is newer than the snapshot. The fetch that follows deals with that.
                 Ok(false) | Err(Error::Internal(_)) => {}
                 Err(error) => return Err(error),
             }
         }
-        if is_last && !context.is_here(ENTRY) {
+        if !context.is_here(ENTRY) {
             let mut cache = texts.search(others.len(), 1);
             ids.extend(
                 others

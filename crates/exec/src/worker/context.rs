@@ -14,7 +14,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
 use smallvec::SmallVec;
 
-use super::{AttemptState, Origins, Worker};
+use super::{AttemptState, Worker};
 use crate::dispatch::{Callee, Request, Wave};
 use crate::operator::{Copies, Federation, GraphState, Scope, Site, Terms, Verdicts, Workspace};
 use crate::physical::{RelationId, ShardIndex, Test};
@@ -68,8 +68,6 @@ pub(crate) struct Context {
     pub usage: Mutex<Usage>,
     /// The mean over the last fetch of text. A fetch that expects too little has to be made again.
     pub last_term_bytes: Mutex<usize>,
-    /// Only a shard with star files has any.
-    pub origins: Option<Origins>,
     /// Set once an answer has proved long. The jobs that fetch its pieces share it.
     pub recurring_text: Mutex<Option<Arc<RwLock<super::RecurringText>>>>,
     inputs: Mutex<Inputs>,
@@ -122,10 +120,6 @@ impl Site for Context {
 
     fn cannot(&self, reason: &str) -> Error {
         self.worker.cannot(reason)
-    }
-
-    fn origins(&self) -> Option<&Origins> {
-        self.origins.as_ref()
     }
 
     fn charge(&self, rows: usize) -> Result<bool> {
@@ -186,7 +180,6 @@ impl Context {
             router: Router::new(&header.routes),
             snapshot: None,
             last_term_bytes: Mutex::default(),
-            origins: None,
             recurring_text: Mutex::default(),
             inputs: Mutex::default(),
             workspace: Workspace::new(state.share.clone(), ids_per_row)?,

@@ -14,7 +14,6 @@ mod head;
 mod inbox;
 mod known_copies;
 mod opening;
-mod origins;
 mod overlay;
 mod packed;
 mod parallel;
@@ -49,7 +48,6 @@ pub(crate) use self::dictionary::with_found;
 pub(crate) use self::edge_copies::{EdgeCopy, EdgeSet, FetchEdges, OfferEdges, SHARED_EDGES_MAX};
 pub(crate) use self::head::hand_out;
 pub(crate) use self::inbox::AttemptState;
-pub(crate) use self::origins::Origins;
 use self::overlay::Offer;
 pub use self::overlay::{Overlay, SharedOverlay};
 pub(crate) use self::recurring::RecurringText;
@@ -77,10 +75,6 @@ pub trait Host: Send + Sync + 'static {
     /// Whether [`Host::snapshot`] would not have to wait.
     fn has_applied(&self, _shard: ShardId, _commit: Commit) -> bool {
         true
-    }
-    /// Whether most replicas are likely to have [star files](Snapshot::star_terms). No answer depends on that.
-    fn expects_star_files(&self, _layout: &Layout) -> bool {
-        false
     }
     /// A layout at least as new as `version`.
     fn layout(&self, version: Commit) -> BoxFuture<'_, Result<Arc<Layout>>>;

@@ -216,8 +216,7 @@ fn queued_batch_bytes(width: usize) -> usize {
 /// Without room for a `queue`, the slice hands over one batch at a time.
 fn start(task: &Context, slice: Slice, width: usize, queue: Grant, has_room: bool) -> Result<Running> {
     let job = Arc::new(Job::for_call(task.job.priority()));
-    let mut context = task.fork(job.clone(), physical::ids_per_row(&slice.ops, width))?;
-    context.origins = super::Origins::new(&context, &slice.ops, &[]);
+    let context = task.fork(job.clone(), physical::ids_per_row(&slice.ops, width))?;
     let (sender, output) = mpsc::channel(if has_room { QUEUED_BATCHES } else { 1 });
     let work = async move {
         let _at_work = context.state.share.start_task();

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use super::brought::Bringing;
 use super::exchange::Exchange;
 use super::overlay::lay_over;
-use super::{Context, Origins, Tidy, Worker, head, opening};
+use super::{Context, Tidy, Worker, head, opening};
 use crate::operator::{self, Driver};
 use crate::physical;
 use crate::protocol::{Delivery, Estimate, Report, RunTask};
@@ -79,7 +79,6 @@ async fn run_counted(worker: Arc<Worker>, job: Arc<Job>, task: RunTask, role: Ro
         Some(slice) => Box::pin(lay_over(&context, snapshot, slice)).await?,
         None => snapshot,
     });
-    context.origins = Origins::new(&context, &pipeline.ops, &output.text_columns);
     if let Role::AlsoHead { deliveries } = role {
         for delivery in deliveries {
             Box::pin(head::deliver(&context, &layout.hubs, delivery, std::slice::from_mut(&mut task)))
@@ -97,7 +96,7 @@ async fn run_counted(worker: Arc<Worker>, job: Arc<Job>, task: RunTask, role: Ro
     };
     let mut rows = Driver::new(&context, &ops, rows, CACHED_BATCH_ROWS)?;
     let (mut exchange, mut count) = (Exchange::new(&context, &output, &layout.hubs, Report::default()), 0);
-    let mut bringing = Bringing::new(&context, &output, &layout.placement);
+    let mut bringing = Bringing::new(&context, &output);
     while let Some(batch) = rows.next().await? {
         bringing.add(&batch);
         count += batch.len as u64;

@@ -8,7 +8,6 @@ use futures::future::{try_join, try_join_all};
 use hexad_model::{Commit, Error, Id, Inline, Result, TermList, TermRef};
 use hexad_plan::Var;
 use hexad_runtime::Message;
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::Context;
@@ -37,8 +36,6 @@ const REQUESTS_PER_SHARD_MAX: usize = 8;
 const REQUEST_BUCKETS: usize = 64;
 /// About what it costs a shard to find the text of one term among many.
 const COST_PER_TERM: Duration = Duration::from_nanos(500);
-/// Each star may be a read of the disk. The dictionaries share the reads for more terms among their disks and their blocks.
-const STAR_TERMS_MAX: usize = 4096;
 /// Fewer fit in a packet or two as they are.
 const PACKED_TERMS_MIN: f64 = 128.0;
 /// Marks a place that is still a position in a request. No list has so many terms.
@@ -167,9 +164,6 @@ impl Context {
                 (id, REQUESTED | (request.len() as u32 - 1))
             }));
         }
-        if self.origins.is_some() && !wanted.is_empty() {
-            self.take_from_stars(&mut wanted, request_of, &mut places, max_bytes, &mut list);
-        }
         if !wanted.is_empty() {
             let mut offsets = SmallVec::<[u32; 16]>::from_elem(0, wanted.len());
             if let Some(own) = wanted.get_mut(usize::from(self.shard)).filter(|_| self.snapshot.is_some()) {
@@ -199,31 +193,6 @@ impl Context {
             cells.iter_mut().for_each(|cell| *cell = places[*cell as usize].1);
         }
         Ok(Some((list, columns)))
-    }
-
-    /// Appends to `list` those of the `wanted` terms that the shard's stars have, and brings the requests and the `places` up to date.
-    fn take_from_stars(
-        &self,
-        wanted: &mut [Vec<Id>],
-        request_of: impl Fn(Id) -> usize,
-        places: &mut [(Id, u32)],
-        max_bytes: usize,
-        list: &mut TermList,
-    ) {
-        let (mut ids, first) = (Vec::new(), list.len() as u32);
-        self.read_stars(wanted.iter().flatten().copied(), STAR_TERMS_MAX, max_bytes, &mut ids, list);
-        if ids.is_empty() {
-            return;
-        }
-        let found = FxHashMap::from_iter(ids.into_iter().zip(first..));
-        wanted.iter_mut().for_each(Vec::clear);
-        for (id, place) in places.iter_mut().filter(|(_, place)| (REQUESTED..Terms::NONE).contains(place)) {
-            *place = found.get(id).copied().unwrap_or_else(|| {
-                let request = &mut wanted[request_of(*id)];
-                request.push(*id);
-                REQUESTED | (request.len() as u32 - 1)
-            });
-        }
     }
 
     /// Appends to `list` the terms of a few `ids` of the task's own shard, and takes those away. Whatever is unusual, a failure

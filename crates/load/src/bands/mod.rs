@@ -36,7 +36,7 @@ pub struct BandsArgs {
     /// The syntax: nt, nq, ttl, trig, rdf or jsonld [default: from each file's name; nq, which includes nt, for pipes]
     #[arg(long, value_parser = parse_format)]
     format: Option<RdfFormat>,
-    // Off by default. Before star files, it saved a fifth of a query's CPU among 133 shards. It is off because the band's nodes
+    // Off by default. It saves a fifth of a query's CPU among 133 shards. It is off because the band's nodes
     // number nearly all terms of a load, which made 399 large ones take twice as long, and because a search of all text has only
     // their cores. Turn it on if loads are few, and most queries filter or sort by text. See journal/bands.md.
     /// Give literals a band too. Some queries then take fewer messages, and large loads and searches of all text are slower

@@ -116,10 +116,6 @@ impl Host for NodeHost {
         self.replicas.applied(shard) >= Some(commit)
     }
 
-    fn expects_star_files(&self, layout: &Layout) -> bool {
-        self.replicas.expects_star_files(layout)
-    }
-
     fn layout(&self, version: Commit) -> BoxFuture<'_, Result<Arc<Layout>>> {
         Box::pin(self.log.layout_at_least(version))
     }

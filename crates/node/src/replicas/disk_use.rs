@@ -1,8 +1,8 @@
 //! Telling what this node keeps on its disk from what will go, and having what is optional give way.
 //!
 //! The node *keeps* the listed runs of its lasting replicas. All else among the shards and the loads is *passing*: extras, copies,
-//! the output of merges, and folders on their way out. Of that, extras and star files are *optional*. Whatever is short of room says
-//! so here. The node then removes its star files, the leader drops its extra, and neither comes back for a while.
+//! the output of merges, and folders on their way out. Of that, extras are *optional*. Whatever is short of room says
+//! so here. The leader then drops the node's extra, which does not come back for a while.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use super::folders::{FOLDER, Folder};
 use super::replica::{Contents, Kind};
-use super::{Replica, Replicas, Role, Shared};
+use super::{Replicas, Role, Shared};
 use crate::load::STAGING_FOLDER;
 
 /// For so long after room was short, nothing optional is kept.
@@ -132,7 +132,7 @@ impl Replicas {
                 passing_bytes += folder_bytes(disk, &folder.join(shard))?;
             }
         }
-        let free_bytes = disk.free_bytes()?.saturating_add(self.star_stats().bytes);
+        let free_bytes = disk.free_bytes()?;
         let free_without = |bytes: u64| if bytes == 0 { 0 } else { free_bytes.saturating_add(bytes) };
         Ok(DiskUse {
             free_bytes_without_extras: free_without(extra_bytes),
@@ -158,10 +158,7 @@ impl Shared {
     }
 
     fn has_optional_files(&self) -> bool {
-        let is_optional = |replica: &Replica| {
-            replica.role().is_extra() || replica.store().is_some_and(|store| store.star_stats().bytes > 0)
-        };
-        self.held.read().values().any(|held| is_optional(&held.replica))
+        self.held.read().values().any(|held| held.replica.role().is_extra())
     }
 
     /// Has what is optional give way, since the disk may be too full for other work.

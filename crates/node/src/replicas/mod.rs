@@ -37,8 +37,6 @@ pub(crate) mod room;
 mod shortcuts;
 mod split;
 mod standing;
-mod star_text;
-mod stars;
 mod stores;
 mod upkeep;
 
@@ -117,8 +115,6 @@ struct Shared {
     builds: Semaphore,
     /// One replica at a time has the memory to build word files.
     indexing: Semaphore,
-    /// And one to write star files.
-    starring: Semaphore,
     scrub_pace: pace::Pace,
     /// See [`last_zone`].
     check_pace: pace::Pace,
@@ -174,7 +170,6 @@ impl Replicas {
             merge_helpers: Semaphore::new(merging::HELPERS_MAX.min(env.cpu.cores() - 1)),
             builds: Semaphore::new(BUILDS_MAX),
             indexing: Semaphore::new(1),
-            starring: Semaphore::new(1),
             scrub_pace: pace::Pace::new(settings.scrub_bytes_per_second),
             check_pace: pace::Pace::new(settings.copy_bytes_per_second),
             busy_copy_pace: pace::Pace::new(copy::BUSY_BYTES_PER_SECOND),
@@ -190,7 +185,6 @@ impl Replicas {
         lend::serve(&shared);
         missed_load::serve(&shared);
         recheck::serve(&shared);
-        star_text::serve(&shared);
         env.tasks.spawn_essential(assignment::follow_placement(shared.clone())).detach();
         env.tasks.spawn_essential(standing::keep_reporting(shared.clone())).detach();
         env.tasks.spawn_essential(disk_use::keep_measuring(shared.clone())).detach();

@@ -174,8 +174,6 @@ impl Replicas {
                     remains.old.push(format!("{path} has yet to erase its terms"));
                 } else if let Some(file) = store.unpurged_files()?.first() {
                     remains.old.push(format!("{file} has yet to be removed; restart the node if that lasts"));
-                } else if let Some(file) = store.unpurged_star_file(purge)? {
-                    remains.old.push(format!("{file} has yet to be removed"));
                 }
                 // Or a power cut could bring back what was removed.
                 disk.sync_dir(&path)?;

@@ -29,7 +29,6 @@ pub(super) async fn keep_up(shared: &Shared, replica: &Replica, store: &Arc<Shar
         never = keep_scrubbing(shared, replica, store) => never,
         never = super::purging::keep_sweeping(shared, replica, store) => never,
         never = super::indexing::keep_indexing(shared, replica, store) => never,
-        never = super::stars::keep_star_files(shared, replica, store) => never,
         never = super::last_zone::keep_checking(shared, replica, store) => never,
     }
 }

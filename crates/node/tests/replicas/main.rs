@@ -46,7 +46,6 @@ mod replaced;
 mod room;
 mod sick_disks;
 mod slow_dials;
-mod stars;
 mod texts;
 mod traffic;
 mod two_zones;

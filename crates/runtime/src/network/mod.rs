@@ -525,11 +525,6 @@ impl Network {
         assert_eq!(*self.0.epoch.get_or_init(|| epoch), epoch, "a process stays in one epoch");
     }
 
-    /// `None` until it is [set](Self::set_epoch).
-    pub fn epoch(&self) -> Option<Epoch> {
-        self.0.epoch.get().copied()
-    }
-
     /// This node's history within its epoch. Peers of another are not connected to, on any traffic class.
     pub fn forks(&self) -> &Forks {
         &self.0.forks

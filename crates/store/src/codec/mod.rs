@@ -18,7 +18,7 @@ use hexad_model::{Error, Id, Result};
 
 pub(crate) use column::repeat;
 pub(crate) use index_block::{BLOCK_ENTRIES_MAX, IndexBlock, IndexEncoder};
-pub(crate) use term_block::{BLOCK_TERMS_MAX, HEAD_BYTES, Symbols, TermBlock, TermEncoder, Text};
+pub(crate) use term_block::{HEAD_BYTES, Symbols, TermBlock, TermEncoder, Text};
 pub(crate) use word_block::{WordBlock, WordEncoder, WordKey, word_key};
 
 use crate::entry::{Key, key_of};

@@ -22,7 +22,7 @@ use super::column_encoder::ColumnEncoder;
 use super::{Block, LONG_BYTES, PADDING, Reader, malformed, put_varint};
 use crate::entry::Key;
 
-pub(crate) const BLOCK_TERMS_MAX: usize = 256;
+const BLOCK_TERMS_MAX: usize = 256;
 /// Before compression. A block is cut once it has this much.
 const BLOCK_TEXT_BYTES: usize = 8 << 10;
 /// A shorter block is not cut at a gap in the keys.
@@ -276,17 +276,6 @@ impl TermEncoder {
         if self.starts_block(key, term) {
             self.block_starts.push(self.keys.len());
         }
-        self.push_to_block(key, commit, term);
-    }
-
-    /// Adds a whole block of `terms` with rising keys, and without commits.
-    pub fn push_block<'a>(&mut self, terms: impl ExactSizeIterator<Item = (u64, &'a str)>) {
-        assert!((1..=BLOCK_TERMS_MAX).contains(&terms.len()));
-        self.block_starts.push(self.keys.len());
-        terms.for_each(|(key, term)| self.push_to_block(key, 0, term));
-    }
-
-    fn push_to_block(&mut self, key: u64, commit: Commit, term: &str) {
         self.keys.push(key);
         self.commits.push(commit);
         self.text.extend(term.as_bytes());

@@ -11,5 +11,4 @@ mod purge_beside_split;
 mod repair;
 mod search;
 mod sizes;
-mod stars;
 mod unmerged;
