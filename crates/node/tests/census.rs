@@ -84,3 +84,31 @@ fn the_first_query_after_a_new_layout_has_new_counts() {
         assert!(estimated_rows(&cluster.node(1)).await > 500.0);
     });
 }
+
+/// The keeper's answer about the hub brings the popular counts along, and those are not the hub's.
+#[test]
+fn the_first_query_on_a_hub_reads_only_the_hub() {
+    sim::run(1, async |world| {
+        let mut config = TestConfig { shards: Some(2), ..TestConfig::new(6) };
+        config.settings.hub_entries_min = Some(100);
+        let cluster = TestCluster::start_with(&world, config).await;
+        SetBands(vec![Band::new("<x:s", 0, 1_024)]).answer(&cluster.node(1)).await.unwrap();
+        for first in (0..20_000).step_by(500) {
+            let triples = (first..first + 500).flat_map(|it| {
+                let object = if it % 50 == 0 { "<x:hub".into() } else { format!("<x:o{it}") };
+                let subject = format!("<x:s{it}");
+                [[subject.clone(), "<x:p".into(), object], [subject, "<x:q".into(), format!("<x:v{it}")]]
+            });
+            cluster.insert(1, &Vec::from_iter(triples)).await.unwrap();
+        }
+        cluster.wait_until("the hub has spread", || cluster.layout().hubs.iter().len() == 1).await;
+        sleep(Duration::from_secs(10)).await;
+
+        let from = |object| format!("SELECT * {{ VALUES ?o {{ <x:{object}> }} ?s <x:p> ?o; <x:q> ?v }}");
+        analyze(&cluster.node(1), &from("o1")).await;
+        sleep(Duration::from_secs(2)).await;
+        let stages = analyze(&cluster.node(1), &from("hub")).await["stages"].clone();
+        let steps = Vec::from_iter(stages.as_array().unwrap().iter().map(|stage| &stage["steps"][0]));
+        assert_eq!(steps, ["merge Pos <x:p> ?o ?s"], "{stages}");
+    });
+}

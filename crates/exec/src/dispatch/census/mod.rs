@@ -136,6 +136,7 @@ impl Census {
         Self { known: Arc::default(), keeper: Keeper::start(worker) }
     }
 
+    /// One tally for each of the `wanted` questions, and none of the popular ones that came with them.
     pub(super) async fn tallies(
         &self,
         context: &Context,
@@ -156,9 +157,9 @@ impl Census {
         // Boxed, because it is large, and would make every future above it so.
         let fetched = Box::pin(self.fetch(context, keeper, request)).await?;
         self.known.lock().shelf.add(&fetched);
-        found.extend(fetched.into_iter().map(|(question, dated)| (question, dated.tally)));
+        let fetched = FxHashMap::from_iter(fetched.into_iter().map(|(question, it)| (question, it.tally)));
         // On a shelf that is overrun, a count can be gone before it is read.
-        wanted.into_iter().for_each(|question| _ = found.entry(question).or_default());
+        found.extend(wanted.into_iter().map(|it| (it, fetched.get(&it).copied().unwrap_or_default())));
         Ok(found)
     }
 
