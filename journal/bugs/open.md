@@ -10,7 +10,6 @@ Where a row or a part of it has no test, it says so.
 
 | issue | bugs | tests and accounts |
 | --- | --- | --- |
-| A delete against a missing graph can still empty another one. | the rest of SV2, LA2 | `one-of-two-computed-sources.py`, `source-renamed-in-a-subquery.py`, `LA2-catalogue-after-a-missing-graph.py`, and none for the `EXISTS`. [CL1-sources-of-a-graph-variable](CL1-sources-of-a-graph-variable.md) |
 | A cut release can replace a whole graph. | KN9, KN10, KN11 | `put-of-a-cut-release.py`, `KN10-load-of-a-cut-release.py`, `KN11-argument-cut-after-its-drop.py`. A fix of the last must also change `fixed/J13-argument-that-was-cut.py`, which reverts such an update. [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md), [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
 | A delete that compares language tags can remove too much. | KN19 | `KN19-delete-spares-no-tag-in-capitals.py`. [language-tags-in-deletes](../language-tags-in-deletes.md) |
 | A dump can displace the last good one. | the rest of KN16 | `KN16-dump-after-a-delete.py`. [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md) |

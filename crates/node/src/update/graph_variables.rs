@@ -1,76 +1,317 @@
 //! Which graphs a clause's `GRAPH ?g` was to read, and could not.
 //!
-//! A name can be listed, computed, stored, or picked by a filter, so the text does not tell. The store is asked instead:
-//! the part of the clause that decides `?g` is run without the `GRAPH ?g`, and gives each value for which there is no graph.
+//! The text does not tell, so the store is asked. The steps of the clause that [need nothing](Need) of the graph are run
+//! without it. **Each of their solutions, and each alternative of a condition, asks for a graph, and one that exists must
+//! pass the steps that need only its name.** There must also be such a solution. See journal/asked-graphs.md.
+
+use std::ptr;
 
 use hexad_model::{Error, Result, TermParts};
+use hexad_sparql::compose::{bind, filter, join, select_distinct, values};
 use hexad_sparql::operands;
+use oxrdf::Literal;
 use rustc_hash::FxHashSet;
 use spargebra::algebra::{Expression, Function, GraphPattern};
-use spargebra::term::{GroundTerm, NamedNode, NamedNodePattern, Variable};
+use spargebra::term::{GroundTerm, NamedNode, Variable};
 
-use super::sources::{has_graph, parts_of};
+use super::graph_context::{Context, Need, Step, graph_variable, subexpressions, variables_of};
+use super::local_names::{with_local_names, written_name};
+use super::sources::parts_of;
 use super::view::View;
 
 /// More are not listed. An update that has filled all of these itself is not told of any further ones.
 const NAMES_MAX: usize = 10_000;
 
-/// How many groups may have a `GRAPH ?g` for one variable. Each costs a walk through the clause, and perhaps a query.
-const GROUPS_MAX: usize = 256;
+/// How many groups may have a `GRAPH ?g` for one variable, and how many alternatives each may have that need a query.
+const CHECKS_MAX: usize = 256;
 
 /// What `GRAPH ?g` may not have found.
 pub(super) enum Unfound {
     Graph(NamedNode),
     /// In words.
     Other(String),
+    /// Nothing has asked for a graph, and the clause only has fewer solutions for that. In words.
+    Unasked(String),
 }
 
-/// For each `GRAPH` in the `clause` that is followed by `variable`, in an order that depends only on the names.
-pub(super) async fn unfound(
-    view: &View<'_>,
-    clause: &GraphPattern,
+/// The `GRAPH`s with a variable that one clause reads as sources.
+pub(super) struct GraphVariables<'a> {
+    written_clause: &'a GraphPattern,
+    clause: GraphPattern,
+    /// Those that a template writes to.
+    targets: Vec<&'a Variable>,
     has_using: bool,
-    variable: &Variable,
-) -> Result<Vec<Unfound>> {
-    let mut search =
-        Search { variable, has_using, contexts: Vec::new(), groups: 0, unions: 0, is_tested: false };
-    search.visit(clause, None, &mut Vec::new());
-    let unchecked =
-        |why| Ok(vec![Unfound::Other(format!("the graphs of GRAPH {variable} cannot be checked ({why})"))]);
-    if search.groups > GROUPS_MAX {
-        return unchecked(format!("over {GROUPS_MAX} groups have it"));
+    inserts: bool,
+}
+
+impl<'a> GraphVariables<'a> {
+    pub fn new(clause: &'a GraphPattern, targets: Vec<&'a Variable>, has_using: bool, inserts: bool) -> Self {
+        Self { written_clause: clause, clause: with_local_names(clause), targets, has_using, inserts }
     }
-    let (view, mut names) = (view.probing(), Vec::new());
-    for (context, is_tested) in &search.contexts {
-        let earlier = names.len();
-        let nothing_found = (*is_tested && !context.is_empty()).then(|| nothing_found(context, variable));
-        for probe in [named_in_vain(context, variable), none_passes(context, variable), nothing_found]
-            .into_iter()
-            .flatten()
-        {
-            let solutions =
-                match view.select(&probe, std::slice::from_ref(variable), true, Some(NAMES_MAX)).await {
-                    Err(Error::Invalid(why) | Error::OverBudget(why)) => return unchecked(why),
-                    solutions => solutions?,
-                };
-            for value in
-                solutions.batches().iter().flat_map(|batch| (0..batch.rows).flat_map(|row| batch.row(row)))
-            {
-                match value.map(|term| term.parts()) {
-                    Some(TermParts::Iri(iri)) => names.push(NamedNode::new_unchecked(iri)),
-                    _ => return Ok(vec![Unfound::Other(format!("GRAPH {variable} finds no graph"))]),
+
+    pub fn is_empty(&self) -> bool {
+        self.reads().is_empty()
+    }
+
+    fn reads(&self) -> Vec<(&GraphPattern, &Variable)> {
+        let (mut reads, mut unread) = (Vec::new(), vec![&self.clause]);
+        while let Some(pattern) = unread.pop() {
+            reads.extend(
+                graph_variable(pattern).filter(|it| !self.targets.contains(it)).map(|it| (pattern, it)),
+            );
+            let (children, tests) = parts_of(pattern);
+            unread.extend(children.into_iter().chain(tests).rev());
+        }
+        reads
+    }
+
+    /// In an order that depends only on the names.
+    pub async fn unfound(&self, view: &View<'_>) -> Result<Vec<Unfound>> {
+        let (view, mut reads, mut unfound) = (view.probing(), self.reads(), Vec::new());
+        while let Some(&(_, variable)) = reads.first() {
+            let own = reads.extract_if(.., |(_, it)| *it == variable).map(|(read, _)| read).collect();
+            match self.unfound_by(variable, own, &view).await {
+                Err(Error::Invalid(why) | Error::OverBudget(why)) => {
+                    let name = written_name(variable);
+                    unfound.push(Unfound::Other(format!(
+                        "the graphs of GRAPH ?{name} cannot be checked ({why})"
+                    )));
                 }
+                some => unfound.extend(some?),
             }
-            // The request may have an excuse for a graph that it names.
-            if names.len() > earlier {
+            if matches!(unfound.last(), Some(Unfound::Other(_))) {
                 break;
             }
         }
+        Ok(unfound)
     }
-    add_written(clause, variable, &mut names);
-    names.sort_unstable();
-    names.dedup();
-    Ok(names.into_iter().map(Unfound::Graph).collect())
+
+    async fn unfound_by(
+        &self,
+        variable: &Variable,
+        mut reads: Vec<&GraphPattern>,
+        view: &View<'_>,
+    ) -> Result<Vec<Unfound>> {
+        let in_words = || format!("GRAPH ?{} finds no graph", written_name(variable));
+        let (mut contexts, mut groups) = (Vec::new(), 0);
+        while let Some(&read) = reads.first() {
+            groups += 1;
+            if groups > CHECKS_MAX {
+                return Err(Error::Invalid(format!("over {CHECKS_MAX} groups have it")));
+            }
+            let (mut context, group) = Context::of(&self.clause, read, variable, self.inserts);
+            reads.retain(|it| !ptr::eq(*it, read) && !group.iter().any(|other| ptr::eq(*it, *other)));
+            context.steps = connected(&context.steps, vec![variable]);
+            // `{ … } UNION { GRAPH ?g { … } }` looks in whatever graphs the store has, and asks for none.
+            let asks_for_none =
+                context.steps.is_empty() && context.is_in_union && !self.has_using && !context.is_tested;
+            if !asks_for_none && !contexts.contains(&context) {
+                contexts.push(context);
+            }
+            tokio::task::consume_budget().await;
+        }
+
+        let (mut written, mut names, mut is_unasked) = (Vec::new(), Vec::new(), false);
+        add_written(&self.clause, variable, &mut written);
+        for context in &contexts {
+            let Some(mut absent) = absent_names(view, named_by(context), variable).await? else {
+                return Ok(vec![Unfound::Other(in_words())]);
+            };
+            for probe in unanswered_alternatives(context)? {
+                if has_solution(view, Some(probe)).await? {
+                    return Ok(vec![Unfound::Other(in_words())]);
+                }
+            }
+            let is_unanswered =
+                absent.is_empty() && has_solution(view, unanswered_solutions(context)).await?;
+            if is_unanswered || absent.is_empty() && has_solution(view, nothing_asked(context)).await? {
+                // The request may have an excuse for a graph that it names.
+                let listed =
+                    (!written.is_empty()).then(|| values(variable, written.iter().cloned().map(Into::into)));
+                absent = absent_names(view, listed, variable).await?.unwrap_or_default();
+                if absent.is_empty() && (is_unanswered || context.is_tested) {
+                    return Ok(vec![Unfound::Other(in_words())]);
+                }
+                is_unasked |= absent.is_empty();
+            }
+            names.extend(absent);
+        }
+        let as_written = Variable::new_unchecked(written_name(variable));
+        if !self.targets.contains(&&as_written) {
+            add_written(self.written_clause, &as_written, &mut names);
+        }
+        names.extend(written);
+        names.sort_unstable();
+        names.dedup();
+        Ok(names
+            .into_iter()
+            .map(Unfound::Graph)
+            .chain(is_unasked.then(|| Unfound::Unasked(in_words())))
+            .collect())
+    }
+}
+
+/// The values of `variable` in the solutions of `pattern` that name no graph. `None` if one of them is no IRI.
+async fn absent_names(
+    view: &View<'_>,
+    pattern: Option<GraphPattern>,
+    variable: &Variable,
+) -> Result<Option<Vec<NamedNode>>> {
+    let Some(pattern) = pattern else { return Ok(Some(Vec::new())) };
+    let left = filter(pattern, Expression::Bound(variable.clone())).into();
+    let probe = GraphPattern::Minus { left, right: graphs(variable).into() };
+    let solutions = view.select(&probe, std::slice::from_ref(variable), true, Some(NAMES_MAX)).await?;
+    let values = solutions.batches().iter().flat_map(|batch| (0..batch.rows).flat_map(|row| batch.row(row)));
+    let names = values.map(|value| match value?.parts() {
+        TermParts::Iri(iri) => Some(NamedNode::new_unchecked(iri)),
+        _ => None,
+    });
+    Ok(names.collect())
+}
+
+async fn has_solution(view: &View<'_>, probe: Option<GraphPattern>) -> Result<bool> {
+    let Some(probe) = probe else { return Ok(false) };
+    Ok(view.select(&probe, &[], true, Some(1)).await?.rows() > 0)
+}
+
+/// The solutions that ask for a graph by its name, if there can be such.
+fn named_by(context: &Context<'_>) -> Option<GraphPattern> {
+    let steps = needing(context, Need::Nothing).chain(needing(context, Need::Name));
+    gives_names(context).then(|| chained(GraphPattern::default(), steps, &[]))
+}
+
+/// The solutions that ask for a graph in another way, and for which none passes.
+fn unanswered_solutions(context: &Context<'_>) -> Option<GraphPattern> {
+    // If graphs are compared in pairs, as by `STR(?g) > STR(?h)`, the last one rightly has no partner.
+    let is_graph = |name: &Variable| {
+        context.steps.iter().any(|(it, _)| matches!(it, Step::Join(it) if graph_variable(it) == Some(name)))
+    };
+    let tests = needing(context, Need::Name).filter(|it| {
+        !matches!(it, Step::Condition(it @ (Expression::Less(..) | Expression::Greater(..)))
+            if variables_of(it).into_iter().any(is_graph))
+    });
+    (!gives_names(context)).then(|| unanswered(context, &Vec::from_iter(tests), &[], None))
+}
+
+/// For each alternative, the solutions for which no graph passes it.
+fn unanswered_alternatives(context: &Context<'_>) -> Result<Vec<GraphPattern>> {
+    use Expression as E;
+    // Names that are written out are checked as such.
+    let computed = Vec::from_iter(context.alternatives.iter().filter(|it| {
+        let names = compared_with(context.variable, it).len();
+        names == 0 || names + 1 < operands(it).len()
+    }));
+    if computed.len() > CHECKS_MAX {
+        return Err(Error::Invalid(format!("a condition has over {CHECKS_MAX} alternatives for it")));
+    }
+    let probes = computed.into_iter().map(|alternative| {
+        let (test, list) = match alternative {
+            E::In(needle, list) => {
+                let member = Variable::new_unchecked("#member");
+                let constants = list.iter().filter_map(|it| match it {
+                    E::NamedNode(iri) => Some(iri.clone().into()),
+                    E::Literal(literal) => Some(literal.clone().into()),
+                    _ => None,
+                });
+                (E::Equal(needle.clone(), E::from(member.clone()).into()), Some(values(&member, constants)))
+            }
+            _ => (alternative.clone(), None),
+        };
+        let test = Step::Condition(test);
+        let deriving = needing(context, Need::Name).filter(|it| !it.binds().is_empty());
+        unanswered(context, &Vec::from_iter(deriving.chain([&test])), &context.copies, list)
+    });
+    Ok(probes.collect())
+}
+
+/// The solutions of the steps that the `tests` read from, each with each row of the `list`, for which no graph passes them.
+/// They give no value to the `unset` variables.
+fn unanswered(
+    context: &Context<'_>,
+    tests: &[&Step],
+    unset: &[Variable],
+    list: Option<GraphPattern>,
+) -> GraphPattern {
+    let free = Vec::from_iter(context.steps.iter().filter(|(_, need)| *need == Need::Nothing).cloned());
+    let given = FxHashSet::from_iter(free.iter().flat_map(|(it, _)| it.binds()));
+    let mut shared = Vec::from_iter(tests.iter().flat_map(|it| it.variables()));
+    shared.retain(|it| *it != context.variable && !unset.contains(it) && given.contains(it));
+    shared.sort_unstable();
+    shared.dedup();
+    let asking = (!shared.is_empty()).then(|| {
+        let steps = connected(&free, shared.clone());
+        select_distinct(chained(GraphPattern::default(), steps.iter().map(|(it, _)| it), &[]), shared.clone())
+    });
+    unless(
+        join(asking.into_iter().chain(list)),
+        chained(graphs(context.variable), tests.iter().copied(), &shared),
+    )
+}
+
+/// Has a solution if the steps lead to no graph at all. `None` if the other probes show that.
+fn nothing_asked(context: &Context<'_>) -> Option<GraphPattern> {
+    needing(context, Need::Nothing).next()?;
+    let asking = chained(GraphPattern::default(), needing(context, Need::Nothing), &[]);
+    let found = chained(join([asking, graphs(context.variable)]), needing(context, Need::Name), &[]);
+    Some(unless(GraphPattern::default(), found))
+}
+
+fn needing<'a>(context: &'a Context<'_>, need: Need) -> impl Iterator<Item = &'a Step> {
+    context.steps.iter().filter(move |(_, it)| *it == need).map(|(step, _)| step)
+}
+
+fn gives_names(context: &Context<'_>) -> bool {
+    needing(context, Need::Nothing).any(|it| it.binds().contains(&context.variable))
+}
+
+/// Those of the `steps` that share variables with the `wanted` ones, or with each other.
+fn connected(steps: &[(Step, Need)], wanted: Vec<&Variable>) -> Vec<(Step, Need)> {
+    let mut wanted = FxHashSet::from_iter(wanted);
+    let mut unseen = Vec::from_iter(steps.iter().map(|(it, _)| Some(it.variables())));
+    while let Some(variables) =
+        unseen.iter_mut().find_map(|it| it.take_if(|it| it.iter().any(|it| wanted.contains(it))))
+    {
+        wanted.extend(variables);
+    }
+    steps.iter().zip(unseen).filter(|(_, it)| it.is_none()).map(|(step, _)| step.clone()).collect()
+}
+
+/// The `pattern` and then the `steps`, where an `EXISTS` may have given values to the `outer` variables.
+fn chained<'a>(
+    mut pattern: GraphPattern,
+    steps: impl Iterator<Item = &'a Step>,
+    outer: &[&Variable],
+) -> GraphPattern {
+    use {Expression as E, GraphPattern as P};
+    let mut bound = FxHashSet::from_iter(outer.iter().copied().cloned());
+    pattern.on_in_scope_variable(|it| _ = bound.insert(it.clone()));
+    for step in steps {
+        pattern = match step.clone() {
+            Step::Join(right) => join([pattern, right]),
+            Step::Optional(right, expression) => {
+                P::LeftJoin { left: pattern.into(), right: right.into(), expression }
+            }
+            Step::Minus(right) => P::Minus { left: pattern.into(), right: right.into() },
+            // The clause joins the two values.
+            Step::Bind(name, value) if bound.contains(&name) => {
+                let is_same = E::SameTerm(E::from(name).into(), value.into());
+                filter(pattern, E::Coalesce(vec![is_same, Literal::from(true).into()]))
+            }
+            Step::Bind(name, value) => bind(pattern, value, &name),
+            Step::Condition(condition) => filter(pattern, condition),
+        };
+        bound.extend(step.binds().into_iter().cloned());
+    }
+    pattern
+}
+
+fn unless(pattern: GraphPattern, test: GraphPattern) -> GraphPattern {
+    filter(pattern, Expression::Not(Expression::Exists(test.into()).into()))
+}
+
+/// The name of each graph that has a triple, or else of each graph of `USING NAMED`.
+fn graphs(variable: &Variable) -> GraphPattern {
+    GraphPattern::Graph { name: variable.clone().into(), inner: Box::default() }
 }
 
 /// Adds the IRIs that the text itself gives to `variable`. A mistyped one may never get through the rest of the clause.
@@ -105,310 +346,6 @@ fn add_written(pattern: &GraphPattern, variable: &Variable, names: &mut Vec<Name
     children.into_iter().chain(tests).for_each(|part| add_written(part, variable, names));
 }
 
-/// The innermost `GRAPH`.
-type Graph<'a> = Option<&'a NamedNodePattern>;
-
-/// One element of a group.
-#[derive(Clone, Copy, PartialEq)]
-enum Part<'a> {
-    Joined(&'a GraphPattern, Graph<'a>),
-    Optional(&'a GraphPattern, Option<&'a Expression>, Graph<'a>),
-    Minus(&'a GraphPattern, Graph<'a>),
-    Bind(&'a Variable, &'a Expression),
-    Condition(&'a Expression),
-    /// What is inside a `GRAPH ?g`. It is left out, and so is all that needs its variables.
-    Read(&'a GraphPattern),
-}
-
-impl<'a> Part<'a> {
-    fn binds(self) -> Vec<&'a Variable> {
-        match self {
-            Self::Joined(pattern, graph) | Self::Optional(pattern, _, graph) => {
-                let mut variables = in_scope(pattern);
-                if let Some(NamedNodePattern::Variable(name)) = graph {
-                    variables.push(name);
-                }
-                variables
-            }
-            Self::Bind(variable, _) => vec![variable],
-            Self::Minus(..) | Self::Condition(_) | Self::Read(_) => Vec::new(),
-        }
-    }
-
-    fn reads(self) -> Vec<&'a Variable> {
-        match self {
-            Self::Optional(_, Some(expression), _)
-            | Self::Bind(_, expression)
-            | Self::Condition(expression) => variables_of(expression),
-            Self::Minus(pattern, _) => in_scope(pattern),
-            Self::Joined(..) | Self::Optional(..) | Self::Read(_) => Vec::new(),
-        }
-    }
-}
-
-struct Search<'a> {
-    variable: &'a Variable,
-    has_using: bool,
-    /// How many `UNION`s the walk is inside.
-    unions: usize,
-    /// Whether the walk is inside an `EXISTS`, `MINUS` or `OPTIONAL`, where no match can lead to a delete.
-    is_tested: bool,
-    /// For each `GRAPH ?g`, the parts that decide `?g` there, and whether it [is tested](Self::is_tested).
-    contexts: Vec<(Vec<Part<'a>>, bool)>,
-    groups: usize,
-}
-
-impl<'a> Search<'a> {
-    fn is_sought(&self, name: &NamedNodePattern) -> bool {
-        matches!(name, NamedNodePattern::Variable(it) if it == self.variable)
-    }
-
-    /// Whether a `GRAPH ?g` is anywhere inside.
-    fn is_in(&self, pattern: &GraphPattern) -> bool {
-        has_graph(pattern, &|name| self.is_sought(name))
-    }
-
-    /// Notes the context of each `GRAPH ?g` in a group. The `around` parts hold wherever that is evaluated.
-    fn visit(&mut self, group: &'a GraphPattern, graph: Graph<'a>, around: &mut Vec<Part<'a>>) {
-        if self.groups > GROUPS_MAX || !self.is_in(group) {
-            return;
-        }
-        let (start, mut nested) = (around.len(), Vec::new());
-        self.flatten(group, graph, around, &mut nested);
-        if around[start..].iter().any(|part| matches!(part, Part::Read(_))) {
-            self.groups += 1;
-            let context = self.deciding(around);
-            // `{ … } UNION { GRAPH ?g { … } }` looks in whatever graphs the store has, and asks for none.
-            let asks_for_none = context.is_empty() && self.unions > 0 && !self.has_using && !self.is_tested;
-            let context = (context, self.is_tested);
-            if !asks_for_none && !self.contexts.contains(&context) {
-                self.contexts.push(context);
-            }
-        }
-        for (inner, graph, condition, is_tested) in nested {
-            let (len, was_tested) = (around.len(), self.is_tested);
-            self.is_tested |= is_tested;
-            condition.into_iter().for_each(|it| self.add_conditions(it, around));
-            match inner {
-                GraphPattern::Project { variables, inner } if !variables.contains(self.variable) => {
-                    self.visit(inner, graph, &mut Vec::new())
-                }
-                GraphPattern::Project { inner, .. } => self.visit(inner, graph, around),
-                GraphPattern::Union { left, right } => {
-                    self.unions += 1;
-                    [left, right].into_iter().for_each(|branch| self.visit(branch, graph, around));
-                    self.unions -= 1;
-                }
-                _ => self.visit(inner, graph, around),
-            }
-            self.is_tested = was_tested;
-            around.truncate(len);
-        }
-        around.truncate(start);
-    }
-
-    /// Adds a group's own elements to the `parts`, but for those with a `GRAPH ?g` deeper inside. These are `nested`, with
-    /// the condition of an `OPTIONAL`, and whether they are tested.
-    fn flatten(
-        &self,
-        pattern: &'a GraphPattern,
-        graph: Graph<'a>,
-        parts: &mut Vec<Part<'a>>,
-        nested: &mut Vec<Nested<'a>>,
-    ) {
-        use GraphPattern as P;
-        let (children, tests) = parts_of(pattern);
-        let is_tested = tests.iter().any(|it| self.is_in(it));
-        match pattern {
-            P::Join { .. } => children.iter().for_each(|it| self.flatten(it, graph, parts, nested)),
-            P::Graph { name, inner } => {
-                if self.is_sought(name) {
-                    parts.push(Part::Read(inner));
-                }
-                self.flatten(inner, Some(name), parts, nested);
-            }
-            P::Filter { inner, expr } => {
-                self.flatten(inner, graph, parts, nested);
-                self.add_conditions(expr, parts);
-            }
-            P::Extend { inner, variable, expression } => {
-                self.flatten(inner, graph, parts, nested);
-                parts.extend((!is_tested).then_some(Part::Bind(variable, expression)));
-            }
-            P::LeftJoin { left, right, expression } => {
-                self.flatten(left, graph, parts, nested);
-                match is_tested || self.is_in(right) {
-                    true => nested.push((right, graph, expression.as_ref(), true)),
-                    false => {
-                        self.add_reading(Part::Optional(right, expression.as_ref(), graph), graph, parts)
-                    }
-                }
-            }
-            P::Minus { left, right } => {
-                self.flatten(left, graph, parts, nested);
-                match self.is_in(right) {
-                    true => nested.push((right, graph, None, true)),
-                    false => self.add_reading(Part::Minus(right, graph), graph, parts),
-                }
-            }
-            P::Values { .. } => parts.push(Part::Joined(pattern, None)),
-            _ if !self.is_in(pattern) => self.add_reading(Part::Joined(pattern, graph), graph, parts),
-            P::Project { .. } | P::Union { .. } => nested.push((pattern, graph, None, false)),
-            _ => nested.extend(children.into_iter().map(|it| (it, graph, None, false))),
-        }
-        nested.extend(tests.into_iter().map(|it| (it, graph, None, true)));
-    }
-
-    /// Adds a part that reads `graph`, unless that is the one in question.
-    fn add_reading(&self, part: Part<'a>, graph: Graph<'a>, parts: &mut Vec<Part<'a>>) {
-        parts.extend((!graph.is_some_and(|name| self.is_sought(name))).then_some(part));
-    }
-
-    fn add_conditions(&self, expression: &'a Expression, parts: &mut Vec<Part<'a>>) {
-        match expression {
-            Expression::And(left, right) => {
-                [left, right].into_iter().for_each(|it| self.add_conditions(it, parts))
-            }
-            _ if subexpressions(expression)
-                .any(|it| matches!(it, Expression::Exists(it) if self.is_in(it))) => {}
-            _ => parts.push(Part::Condition(expression)),
-        }
-    }
-
-    /// Those of the `parts` that can be evaluated without the graph, and that share variables with `?g` or with each other.
-    fn deciding(&self, parts: &[Part<'a>]) -> Vec<Part<'a>> {
-        let read = parts
-            .iter()
-            .flat_map(|part| if let Part::Read(inner) = part { in_scope(inner) } else { Vec::new() });
-        let mut lacking = FxHashSet::from_iter(read.filter(|&it| it != self.variable));
-        for part in parts.iter().filter(|part| matches!(part, Part::Joined(..))) {
-            part.binds().iter().for_each(|it| _ = lacking.remove(it));
-        }
-        let (mut usable, mut is_read) = (Vec::new(), false);
-        for &part in parts {
-            // Triples after the `GRAPH ?g` describe the graphs that it has found, and may describe other things too.
-            let describes = match part {
-                Part::Optional(..) => true,
-                Part::Joined(pattern, _) => {
-                    !self.is_tested && !matches!(pattern, GraphPattern::Values { .. })
-                }
-                _ => false,
-            };
-            is_read |= matches!(part, Part::Read(_));
-            if is_read && describes && part.binds().contains(&self.variable) {
-                lacking.extend(part.binds().into_iter().filter(|&it| it != self.variable));
-                continue;
-            }
-            match part.reads().iter().any(|it| lacking.contains(it)) {
-                true => lacking.extend(part.binds().into_iter().filter(|&it| it != self.variable)),
-                false => usable.push((part, [part.binds(), part.reads()].concat(), false)),
-            }
-        }
-        let mut needed = FxHashSet::from_iter([self.variable]);
-        while let Some((_, variables, is_kept)) = usable
-            .iter_mut()
-            .find(|(_, variables, is_kept)| !is_kept && variables.iter().any(|it| needed.contains(it)))
-        {
-            *is_kept = true;
-            needed.extend(variables.iter().copied());
-        }
-        usable.into_iter().filter_map(|(part, _, is_kept)| is_kept.then_some(part)).collect()
-    }
-}
-
-type Nested<'a> = (&'a GraphPattern, Graph<'a>, Option<&'a Expression>, bool);
-
-/// The values that the `context` gives to `?g`, or tests it to be equal to, and that name no graph. `None` if it has none.
-fn named_in_vain(context: &[Part<'_>], variable: &Variable) -> Option<GraphPattern> {
-    let (mut pattern, mut conditions) = without_graph(context, variable);
-    if !gives_values(context, variable) {
-        let listed = conditions.iter().flat_map(|it| compared_with(variable, it));
-        let bindings = Vec::from_iter(listed.map(|iri| vec![Some(GroundTerm::from(iri))]));
-        if bindings.is_empty() {
-            return None;
-        }
-        let values = GraphPattern::Values { variables: vec![variable.clone()], bindings };
-        pattern = GraphPattern::Join { left: pattern.into(), right: values.into() };
-    }
-    conditions.push(Expression::Bound(variable.clone()));
-    Some(GraphPattern::Minus { left: filtered(pattern, conditions).into(), right: graphs(variable).into() })
-}
-
-/// The solutions of the `context` for which no graph passes the conditions on `?g`. `None` if it gives values to `?g`.
-fn none_passes(context: &[Part<'_>], variable: &Variable) -> Option<GraphPattern> {
-    use Expression as E;
-    if gives_values(context, variable) {
-        return None;
-    }
-    let (pattern, mut conditions) = without_graph(context, variable);
-    // If graphs are compared in pairs, as by `STR(?g) > STR(?h)`, the last one rightly has no partner.
-    let is_graph = |name: &Variable| {
-        context
-            .iter()
-            .any(|it| matches!(it, Part::Joined(_, Some(NamedNodePattern::Variable(it))) if it == name))
-    };
-    conditions.retain(|it| {
-        !(matches!(it, E::Less(..) | E::Greater(..)) && variables_of(it).into_iter().any(is_graph))
-    });
-    Some(filtered(pattern, vec![E::Not(E::Exists(filtered(graphs(variable), conditions).into()).into())]))
-}
-
-/// Has a solution if the `context` leads to no graph at all.
-fn nothing_found(context: &[Part<'_>], variable: &Variable) -> GraphPattern {
-    use {Expression as E, GraphPattern as P};
-    // A `BIND` may need the graph's name, unless one makes it.
-    let (all, is_made) =
-        (graphs(variable), context.iter().any(|it| matches!(it, Part::Bind(name, _) if *name == variable)));
-    let first = (!is_made).then_some(Part::Joined(&all, None));
-    let (pattern, conditions) =
-        without_graph(&Vec::from_iter(first.into_iter().chain(context.iter().copied())), variable);
-    let found = filtered(P::Join { left: pattern.into(), right: all.clone().into() }, conditions);
-    filtered(P::default(), vec![E::Not(E::Exists(found.into()).into())])
-}
-
-fn gives_values(context: &[Part<'_>], variable: &Variable) -> bool {
-    context.iter().any(|part| part.binds().contains(&variable))
-}
-
-/// The `context` as a pattern, and apart from that its conditions on `?g`.
-fn without_graph(context: &[Part<'_>], variable: &Variable) -> (GraphPattern, Vec<Expression>) {
-    use GraphPattern as P;
-    let inside = |pattern: &P, graph: Graph<'_>| match graph {
-        Some(name) => Box::new(P::Graph { name: name.clone(), inner: pattern.clone().into() }),
-        None => Box::new(pattern.clone()),
-    };
-    let (mut pattern, mut on_graph, mut others) = (P::default(), Vec::new(), Vec::new());
-    for &part in context {
-        let left = Box::new(pattern);
-        pattern = match part {
-            Part::Joined(right, graph) => P::Join { left, right: inside(right, graph) },
-            Part::Optional(right, condition, graph) => {
-                P::LeftJoin { left, right: inside(right, graph), expression: condition.cloned() }
-            }
-            Part::Minus(right, graph) => P::Minus { left, right: inside(right, graph) },
-            Part::Bind(name, value) => {
-                P::Extend { inner: left, variable: name.clone(), expression: value.clone() }
-            }
-            Part::Condition(it) => {
-                if variables_of(it).contains(&variable) { &mut on_graph } else { &mut others }
-                    .push(it.clone());
-                *left
-            }
-            Part::Read(_) => *left,
-        };
-    }
-    (filtered(pattern, others), on_graph)
-}
-
-/// The name of each graph that has a triple, or else of each graph of `USING NAMED`.
-fn graphs(variable: &Variable) -> GraphPattern {
-    GraphPattern::Graph { name: variable.clone().into(), inner: Box::default() }
-}
-
-fn filtered(pattern: GraphPattern, conditions: Vec<Expression>) -> GraphPattern {
-    conditions.into_iter().fold(pattern, |inner, expr| GraphPattern::Filter { expr, inner: inner.into() })
-}
-
 /// The IRIs that a `condition` tests `variable`, or its text, to be equal to.
 fn compared_with(variable: &Variable, condition: &Expression) -> Vec<NamedNode> {
     use Expression as E;
@@ -429,24 +366,4 @@ fn compared_with(variable: &Variable, condition: &Expression) -> Vec<NamedNode> 
         _ => None,
     });
     iris.collect()
-}
-
-fn subexpressions(expression: &Expression) -> impl Iterator<Item = &Expression> {
-    let mut unread = vec![expression];
-    std::iter::from_fn(move || unread.pop().inspect(|it| unread.extend(operands(it))))
-}
-
-fn variables_of(expression: &Expression) -> Vec<&Variable> {
-    let variables = subexpressions(expression).flat_map(|it| match it {
-        Expression::Variable(variable) | Expression::Bound(variable) => vec![variable],
-        Expression::Exists(pattern) => in_scope(pattern),
-        _ => Vec::new(),
-    });
-    variables.collect()
-}
-
-fn in_scope(pattern: &GraphPattern) -> Vec<&Variable> {
-    let mut variables = Vec::new();
-    pattern.on_in_scope_variable(|it| variables.push(it));
-    variables
 }

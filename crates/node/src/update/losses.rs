@@ -52,6 +52,8 @@ pub(super) async fn judge(
         Some(missing) => Some(missing.clone()),
         None => first_empty(&view, &sources.unchecked).await?.map(has_no_triple),
     };
+    let is_unfed = missing.is_none() && sources.unfed.is_some();
+    let missing = missing.or_else(|| sources.unfed.clone());
     let Some(reason) = missing.as_ref().or(doubt) else { return Ok(None) };
 
     let mut effects = match staged {
@@ -66,7 +68,7 @@ pub(super) async fn judge(
 
     let judge = Judge { view: &view, request, sources, changes, is_large: staged.is_some() };
     let mut judged = Vec::from_iter(effects.iter().filter(|(name, effect)| match missing {
-        Some(_) => effect.is_cleared || effect.tally.removes > 0,
+        Some(_) => (effect.is_cleared || effect.tally.removes > 0) && (!is_unfed || judge.is_refilled(*name)),
         None => judge.may_shrink(*name, effect),
     }));
     // Which graph a refusal names must not depend on ids, which hidden graphs affect. Nor, then, on a part of a listing.
@@ -250,9 +252,11 @@ struct Judge<'a> {
 impl Judge<'_> {
     /// Whether the second rule can be broken, whatever the graph holds.
     fn may_shrink(&self, name: Name<'_>, Effect { is_cleared, tally, .. }: &Effect) -> bool {
-        (*is_cleared || tally.inserts < tally.deletes)
-            && graph_of(name)
-                .map_or_else(|| fills_any_graph(self.sources), |it| self.sources.is_refilled(&it))
+        (*is_cleared || tally.inserts < tally.deletes) && self.is_refilled(name)
+    }
+
+    fn is_refilled(&self, name: Name<'_>) -> bool {
+        graph_of(name).map_or_else(|| fills_any_graph(self.sources), |it| self.sources.is_refilled(&it))
     }
 
     async fn breaks_rule(&self, name: Name<'_>, effect: &Effect, is_source_missing: bool) -> Result<bool> {

@@ -12,7 +12,7 @@ use spargebra::term::{
 
 use super::attempt::any_triple_of;
 use super::changes::Changes;
-use super::graph_variables::{Unfound, unfound};
+use super::graph_variables::{GraphVariables, Unfound};
 use super::reads::{Graphs, Read, reads_of};
 use super::view::View;
 
@@ -20,6 +20,8 @@ use super::view::View;
 pub(super) struct Sources {
     /// The first source that was missing, in words.
     pub missing: Option<String>,
+    /// The first `INSERT` whose `GRAPH ?g` was led to no graph, in words. It may just have had nothing to do.
+    pub unfed: Option<String>,
     /// The first reason why a clause may have missed its source, in words.
     pub doubt: Option<String>,
     /// The graphs that clauses have named before the update touched them. Each is missing if it has no stored triple.
@@ -67,25 +69,30 @@ impl Sources {
         }
         // Each with whether the dataset has it.
         let mut read = Vec::from_iter(clause.graphs());
-        let sources = Vec::from_iter(
-            clause.variables.iter().filter(|&&it| !written.contains(&GraphNamePattern::Variable(it.clone()))),
-        );
-        if !sources.is_empty() && self.missing.is_none() {
+        let sources = (!clause.variables.is_empty() && self.missing.is_none()).then(|| {
+            let targets = written
+                .iter()
+                .filter_map(|it| if let GraphNamePattern::Variable(it) = it { Some(it) } else { None });
+            GraphVariables::new(
+                clause.pattern,
+                targets.collect(),
+                clause.using_named().is_some(),
+                !insert.is_empty(),
+            )
+        });
+        if let Some(sources) = sources.filter(|it| !it.is_empty()) {
             read.extend(clause.using_named().into_iter().flatten().map(|iri| (iri.clone().into(), true)));
             // Any earlier change may decide whether a graph exists, and the clause's own view has only those that it reads.
             let whole_view = match changes.inserts.is_empty() && changes.deletes.is_empty() {
                 true => None,
                 false => view.reopened(clause.using, &reads_of_all(), changes).await?,
             };
-            let has_using = clause.using_named().is_some();
-            for variable in sources {
-                for unfound in
-                    unfound(whole_view.as_ref().unwrap_or(view), clause.pattern, has_using, variable).await?
-                {
-                    match unfound {
-                        Unfound::Graph(iri) => read.push(clause.named(&iri)),
-                        Unfound::Other(what) => self.note_missing(|| what),
-                    }
+            for unfound in sources.unfound(whole_view.as_ref().unwrap_or(view)).await? {
+                match unfound {
+                    Unfound::Graph(iri) => read.push(clause.named(&iri)),
+                    Unfound::Other(what) => self.note_missing(|| what),
+                    Unfound::Unasked(what) if !insert.is_empty() => _ = self.unfed.get_or_insert(what),
+                    Unfound::Unasked(_) => {}
                 }
             }
         }
@@ -256,11 +263,10 @@ impl<'a> Clause<'a> {
     }
 }
 
-/// Whether `pattern` has a `GRAPH` whose name `is_sought`.
-pub(super) fn has_graph(pattern: &GraphPattern, is_sought: &dyn Fn(&NamedNodePattern) -> bool) -> bool {
+/// Whether `pattern`, or any part of it, `is_sought`.
+pub(super) fn has_part(pattern: &GraphPattern, is_sought: &dyn Fn(&GraphPattern) -> bool) -> bool {
     let (children, tests) = parts_of(pattern);
-    matches!(pattern, GraphPattern::Graph { name, .. } if is_sought(name))
-        || children.into_iter().chain(tests).any(|part| has_graph(part, is_sought))
+    is_sought(pattern) || children.into_iter().chain(tests).any(|part| has_part(part, is_sought))
 }
 
 /// The patterns that are evaluated here for `pattern`: its operands, and those of the `EXISTS` in its own expressions.

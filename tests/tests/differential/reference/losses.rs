@@ -159,7 +159,11 @@ impl Losses {
             Some(listed) => !listed.is_empty(),
             None => self.store.iter().any(|quad| !quad.graph_name.is_default_graph()),
         };
-        for variable in clause.variables.iter().filter(|&it| !written.contains(&&it.clone().into())) {
+        for variable in &clause.variables {
+            if written.contains(&&variable.clone().into()) {
+                self.doubt = self.doubt.or(clause.local.contains(variable).then_some(Doubt::VariableSource));
+                continue;
+            }
             named.extend(using_named.into_iter().flatten().cloned());
             named.extend(clause.given.iter().filter(|it| it.0 == *variable).map(|it| it.1.clone()));
             let text = pattern.to_string();
@@ -263,6 +267,8 @@ struct Clause {
     /// What follows `GRAPH`.
     named: Vec<NamedNode>,
     variables: Vec<Variable>,
+    /// Those of the `variables` that a subquery keeps to itself, so that no template can mean them.
+    local: Vec<Variable>,
     /// By `VALUES`, `BIND`, `=` or `IN`.
     given: Vec<(Variable, NamedNode)>,
 }
@@ -325,10 +331,13 @@ impl Clause {
                 }
                 self.pattern(inner);
             }
-            P::Project { inner, .. }
-            | P::Distinct { inner }
-            | P::Reduced { inner }
-            | P::Slice { inner, .. } => {
+            P::Project { inner, variables } => {
+                let start = self.variables.len();
+                self.pattern(inner);
+                self.local
+                    .extend(self.variables[start..].iter().filter(|it| !variables.contains(it)).cloned());
+            }
+            P::Distinct { inner } | P::Reduced { inner } | P::Slice { inner, .. } => {
                 self.pattern(inner);
             }
             P::Service { .. } => unreachable!("the generator puts none in an update"),
