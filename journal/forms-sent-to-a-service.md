@@ -34,7 +34,7 @@ So these patterns are sent no values, as in 0.2.0.
 | Virtuoso | A `FILTER` or a later `OPTIONAL` on a variable that may be unbound acts otherwise with values: `?x = 5` gave a 5 that no triple has. | No values. |
 | rdflib | A join of a join makes a set of its right side, which drops repeated solutions. | No values if the pattern joins groups and can repeat a solution. |
 
-**Cost.** A join through such a pattern fetches its whole answer again. The earlier entry measured 170 MB for 6 kB in one case, and an endpoint that cuts long answers makes it a 400. Virtuoso refuses a path with `+` that has no start. If such a path is joined with another one, or is in a `UNION`, that is now a 400, and with `SILENT` a failed call. A query can put the plain triples into a `SERVICE` of their own.
+**Cost.** A join through such a pattern fetches its whole answer again. The earlier entry measured 170 MB for 6 kB in one case, and an endpoint that cuts long answers makes it a 400. Virtuoso refuses a path with `+` that has no start. So such a path [is sent values](bugs/SV4-paths-without-a-start.md) also if it is joined with others like it, or is in a `UNION`. A query can put the plain triples into a `SERVICE` of their own.
 
 **What the test leaves out.** Only the hierarchy is followed by `*` and `+`, since Virtuoso follows cycles for minutes. `>` is guarded by `isNumeric`: Virtuoso's answer to `FILTER(?iri > 0)` has rows, which the standard forbids, and other rows with values. That difference remains.
 Virtuoso refuses about one pattern in sixteen by itself, and those are not joined. QLever, GraphDB and Blazegraph were not run.

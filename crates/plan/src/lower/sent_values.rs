@@ -19,7 +19,7 @@ use super::in_scope;
 type Variables = BTreeSet<Variable>;
 
 pub(super) fn taking_values(pattern: &GraphPattern) -> Variables {
-    let mut found = Found { free_path: free_path(pattern), ..Found::default() };
+    let mut found = Found { free_part: free_part(pattern), ..Found::default() };
     match found.certain_in(pattern) {
         // Once it is sent values, rdflib drops the repeated solutions of a pattern that joins groups.
         Some(certain) if !(found.joins_groups && found.may_repeat) => &certain - &found.barred,
@@ -30,7 +30,8 @@ pub(super) fn taking_values(pattern: &GraphPattern) -> Variables {
 /// What the parts of a pattern have shown so far.
 #[derive(Default)]
 struct Found<'a> {
-    free_path: Option<&'a GraphPattern>,
+    free_part: Option<&'a GraphPattern>,
+    is_in_free_part: bool,
     barred: Variables,
     joins_groups: bool,
     may_repeat: bool,
@@ -40,17 +41,22 @@ impl Found<'_> {
     /// The variables that every solution binds. `None` if the pattern must be evaluated as a whole.
     fn certain_in(&mut self, pattern: &GraphPattern) -> Option<Variables> {
         use GraphPattern as P;
+        if !self.is_in_free_part && self.free_part.is_some_and(|it| ptr::eq(it, pattern)) {
+            self.is_in_free_part = true;
+            let certain = self.certain_in(pattern);
+            self.is_in_free_part = false;
+            return certain;
+        }
         Some(match pattern {
             P::Bgp { patterns } => {
                 self.note_triples(patterns);
                 Variables::from_iter(in_scope(pattern))
             }
-            P::Path { subject, path, object }
-                if !has_closure(path) || self.free_path.is_some_and(|it| ptr::eq(it, pattern)) =>
-            {
+            P::Path { subject, path, object } if !has_closure(path) || self.is_in_free_part => {
                 self.bar_loop(subject, object);
                 self.may_repeat = true;
-                Variables::from_iter(in_scope(pattern))
+                // A path of no steps would also lead from a value that the endpoint does not hold.
+                if has_zero_steps(path) { Variables::new() } else { Variables::from_iter(in_scope(pattern)) }
             }
             P::Join { left, right } => {
                 self.joins_groups |= !is_only_triples(left) || !is_only_triples(right);
@@ -77,7 +83,7 @@ impl Found<'_> {
                 bar_read(expr, &mut read)?;
                 // What Virtuoso does with it for a solution that lacks its variable depends on what else it is sent. A free path
                 // gets no answer at all without values.
-                if !read.is_subset(&certain) && self.free_path.is_none() {
+                if !read.is_subset(&certain) && self.free_part.is_none() {
                     return None;
                 }
                 self.barred.extend(read);
@@ -116,21 +122,47 @@ impl Found<'_> {
     }
 }
 
-/// The path of a pattern such as `?c :sub+ ?p`, of which nothing else must match. Virtuoso refuses that without values.
-fn free_path(pattern: &GraphPattern) -> Option<&GraphPattern> {
+/// The part that every solution matches, if it has a path without a start, as `?c :sub+ ?p` has. Virtuoso refuses such a
+/// pattern without values.
+fn free_part(pattern: &GraphPattern) -> Option<&GraphPattern> {
     use GraphPattern as P;
     match pattern {
-        P::Path {
-            subject: TermPattern::Variable(_),
-            path: Path::OneOrMore(step),
-            object: TermPattern::Variable(_),
-        } => (!has_zero_steps(step)).then_some(pattern),
         P::LeftJoin { left: inner, .. }
         | P::Filter { inner, .. }
         | P::Extend { inner, .. }
-        | P::Graph { inner, .. } => free_path(inner),
-        _ => None,
+        | P::Graph { inner, .. } => free_part(inner),
+        _ => {
+            let branches = leaves(pattern, |it| matches!(it, P::Union { .. }));
+            let is_free =
+                branches.iter().all(|it| is_only_triples(it)) && branches.into_iter().any(lacks_start);
+            is_free.then_some(pattern)
+        }
     }
+}
+
+/// Whether some joined paths, between variables, all have a closure.
+fn lacks_start(triples: &GraphPattern) -> bool {
+    let is_variable = |it: &TermPattern| matches!(it, TermPattern::Variable(_) | TermPattern::BlankNode(_));
+    leaves(triples, |it| matches!(it, GraphPattern::Join { .. })).into_iter().all(|it| {
+        matches!(it, GraphPattern::Path { subject, path, object }
+            if is_variable(subject) && is_variable(object) && has_closure(path))
+    })
+}
+
+/// The operands of a tree of joins or unions, which `is_branch` tells from them.
+fn leaves(tree: &GraphPattern, is_branch: fn(&GraphPattern) -> bool) -> Vec<&GraphPattern> {
+    let (mut leaves, mut unread) = (Vec::new(), vec![tree]);
+    while let Some(pattern) = unread.pop() {
+        match pattern {
+            GraphPattern::Join { left, right } | GraphPattern::Union { left, right }
+                if is_branch(pattern) =>
+            {
+                unread.extend([&**left, right])
+            }
+            _ => leaves.push(pattern),
+        }
+    }
+    leaves
 }
 
 /// Virtuoso's solutions for a pattern with `*`, `+` or `?` change with any value or filter that is added to it.
