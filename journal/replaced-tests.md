@@ -757,3 +757,10 @@ It is stricter about an unused `USING`, and about a graph that a delete has empt
 
 The replacements for the graphs of a plan, the JWT, the budget of the derived structures and `replicas/extras.rs` were found as strict. These were found weaker, and were tightened: the command line's `--axioms` and its warning, two tests of `federation`, and the audit's simulation, whose gaps must now overlap a fault of that disk.
 These stay weaker: the random tests of reasoning always name their axioms' graph, and the model of missing sources accepts either outcome for complex clauses. The test of keys in backups lacked one repeat of the test that it replaces, and now has it.
+
+## The graphs that a clause asks for, and a cap of one solution
+
+No second reader has checked these yet.
+
+- The endpoint of `the_single_request_for_blank_nodes_is_the_same_from_every_node` refuses the test for a cap on rows, which its single solution now brings about. Its assertions are the same.
+- The model of missing sources also accepts a refusal where a subquery's own `GRAPH ?g` has the name of a template's, which it used to excuse. `writes/asked_graphs.rs` decides that case.

@@ -32,3 +32,6 @@ Virtuoso 7.2.5.1 was run with `ResultSetMaxRows=100`, on 2,496 triples. Each ans
     - Asking again with a `LIMIT` after a cut needs the coordinator to tell a cut from other failures, which is a new error between nodes.
 
 A `LOAD` whose URL shows its query is not checked. A cap counts solutions, which a graph does not show, and `http.load_from` may allow only that URL.
+
+**A cap of one solution (KN30)** was spared the test, so that a look-up took one request. It is now tested too, which costs a query with such an answer one small request on each node that calls the endpoint. The first version treated it just like any other, and so refused the look-ups of an endpoint whose quota is used up. One solution is now in doubt only if the test's answer is cut as well. Test: `a_cap_of_one_solution_is_noticed_too`.
+A cut by time or bytes still passes. A `COUNT` of every answer would show it, but would have the endpoint evaluate each pattern twice, and would refuse whole answers while its data grows. That was not built.

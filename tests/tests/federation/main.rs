@@ -448,6 +448,10 @@ fn the_single_request_for_blank_nodes_is_the_same_from_every_node() {
     let (queries, received) = channel();
     let web = web_server(move |Visit { path, body, mut socket, .. }| {
         let query = percent_encoding::percent_decode(&body).decode_utf8().unwrap().into_owned();
+        // It refuses the test for a cap on rows.
+        if query.contains("?hexad_a") {
+            return write!(socket, "HTTP/1.0 400 Bad Request\r\n\r\n").unwrap();
+        }
         let (first, _) = query.split_once("(0 <").unwrap().1.split_once('>').unwrap();
         let subject = format!(r#"{{"type":"uri","value":"{first}"}}"#);
         queries.send((path, query)).unwrap();
@@ -495,6 +499,14 @@ fn values_are_sent_only_where_putting_them_into_the_pattern_changes_nothing() {
         ("?s <p>/<q> ?o . ?s <r>/<q> ?x", true),
         ("?s <p>+ ?o", true),
         ("?o <p>+ ?s OPTIONAL { ?o <q> ?x }", true),
+        ("?s <p>+ ?o . ?o <q>+ ?x", true),
+        ("?s <p>+ ?o . ?o <q>* ?x", true),
+        ("?s (<p>+|^<q>+) ?o", true),
+        ("{ ?s <p>+ ?o } UNION { ?s <q>+ ?o }", true),
+        ("{ ?s <p>+ ?o } UNION { ?s <q> ?o } OPTIONAL { ?o <q> ?x }", true),
+        ("?s <p>* ?o . ?o <q>+ ?x", false),
+        ("?s <p>+ ?o . ?o <q>+ <c>", false),
+        ("?s <p>+ ?o OPTIONAL { ?o <q>+ ?x }", false),
         ("?s <p>+ ?o . ?o <q> ?x", false),
         ("?s <p> ?o OPTIONAL { ?s <q> ?x } FILTER(?x = 5)", false),
         ("?s <p> ?o OPTIONAL { ?s <q> ?x } OPTIONAL { ?x <q> ?o }", false),

@@ -104,6 +104,15 @@ fn an_answer_that_is_cut_without_a_sign_fails() {
 }
 
 #[test]
+fn a_cap_of_one_solution_is_noticed_too() {
+    for (triples, status) in [(7, 400), (1, 200)] {
+        let (cluster, service, _) = start(Endpoint { triples, cap: 1, ..CAPPED });
+        let reply = cluster.query(1, &format!("SELECT * {{ {service} {{ ?s <urn:p> ?o }} }}"));
+        assert_eq!(reply.status, status, "{}", reply.text());
+    }
+}
+
+#[test]
 fn a_whole_answer_passes_even_at_the_cap_or_while_the_data_grows() {
     let all = "?s <urn:p> ?o";
     for (endpoint, pattern, rows) in [
@@ -278,7 +287,7 @@ fn a_query_or_an_insert_does_not_trust_it_either() {
         }
     }
 
-    // One solution needs no second request.
+    // One solution needs no second answer.
     let (cluster, service, _) = start(Endpoint { triples: 1, quota, ..CAPPED });
     assert_eq!(cluster.select(1, &format!("SELECT * {{ {service} {{ ?s <urn:p> ?o }} }}")).len(), 1);
 }

@@ -10,9 +10,6 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::Site;
 
-/// Look-ups and aggregates are spared the second request.
-const CAP_MIN: usize = 2;
-
 /// A `SELECT`, in the parts that a question about its answer needs.
 pub(super) struct Request {
     pub prologue: String,
@@ -35,11 +32,11 @@ pub(super) async fn require_whole(
     request: &Request,
     len: usize,
 ) -> Result<()> {
-    if len < CAP_MIN {
+    if len == 0 {
         return Ok(());
     }
     let longest = try_longer_answer(site, endpoint, len).await?;
-    if longest > len || ends_at(site, endpoint, request, len).await? {
+    if longest > len || is_look_up(len, longest) || ends_at(site, endpoint, request, len).await? {
         return Ok(());
     }
     let why = match longest == len {
@@ -52,10 +49,16 @@ pub(super) async fn require_whole(
     Err(Error::Capped(format!("SERVICE <{endpoint}> failed: {why}")))
 }
 
+/// A look-up gives one solution far more often than a cap does. So that is in doubt only if the `longest` answer is cut too,
+/// and not if the endpoint has refused to give one.
+fn is_look_up(len: usize, longest: usize) -> bool {
+    len == 1 && longest == 0
+}
+
 /// How many solutions the `endpoint` gives when it is asked for more than `len`. It is 0 if it fails.
 async fn try_longer_answer(site: &dyn Site, endpoint: &str, len: usize) -> Result<usize> {
     let (longest, key) = (&site.share.longest_answers, xxh3_128(endpoint.as_bytes()));
-    if let Some(&known) = longest.lock().get(&key).filter(|&&known| known > len) {
+    if let Some(&known) = longest.lock().get(&key).filter(|&&known| known > len || is_look_up(len, known)) {
         return Ok(known);
     }
     // A product keeps the request short. It has no `LIMIT`, which would lift a cap that is only a default.
