@@ -12,7 +12,7 @@ So the only new record is the question. A repeat gets the number of the commit t
 | choice | reason |
 | --- | --- |
 | After the data, not before | A restore that failed would have acknowledged writes that are not there. For the same reason `--no-data` restores none. |
-| Only for half an hour | A client may use a key again once its ten minutes are over, and the restore of last week's backup must not swallow that write. |
+| At first only for half an hour | The restore of last week's backup was not to swallow a new write under an old key. That rested on two clocks, and [was given up](LT5-final-refusals-and-restored-keys.md). |
 | A log that cannot list them costs a warning | The quads matter more than the keys. |
 
 **What is left.** A repeat that arrives between the data's commit and the end of the restore still applies. A cluster in format 17 lists no keys.

@@ -213,8 +213,8 @@ struct OwnedKey {
 }
 
 impl OwnedKey {
-    /// Under this name the log keeps the refusal of one request. One `for_rights` does not hold for a JWT of the same
-    /// subject that has others.
+    /// Under this name the log keeps the refusal of one request. It holds for every JWT of the subject, whatever its rights.
+    /// Only the nodes of format 17 and before keep a 403 `for_rights`.
     fn name_of_refusal(&self, fingerprint: u64, for_rights: bool) -> String {
         serde_json::json!([self.name, fingerprint, for_rights.then_some(&self.rights)]).to_string()
     }
@@ -236,7 +236,7 @@ impl OwnedKey {
             return log.look_up_new_key(&self.name, log.known_commit(), self.deadline).await;
         }
         // In this order, a sending either finds the verdict, or has looked its key up before the withdrawal.
-        let name = self.name_of_refusal(fingerprint, refusal.status == StatusCode::FORBIDDEN);
+        let name = self.name_of_refusal(fingerprint, false);
         log.keep_verdict(&name, refusal.status.as_u16(), self.deadline).await?;
         log.withdraw_sendings(&self.name, self.deadline).await
     }

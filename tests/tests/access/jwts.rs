@@ -121,6 +121,9 @@ fn a_jwt_gives_exactly_the_rights_of_its_claims() {
     insert(&admin, 1, "urn:donors").ok();
     let jwt = provider.jwt(&key, json!({}));
     assert_eq!(insert(&jwt, 1, "urn:lab:2").status, 403);
+    // That is final, also for a sending that was held up with a JWT that has the right.
+    let wider = provider.jwt(&key, json!({ "hexad_read_graphs": ["*"], "hexad_write_graphs": ["*"] }));
+    assert_eq!(insert(&wider, 2, "urn:lab:2").status, 403);
     let commit = insert(&jwt, 1, "urn:lab:1").commit();
     assert_eq!(
         insert(&provider.jwt(&elliptic, json!({ "jti": "renewed" })), 2, "urn:lab:1").commit(),

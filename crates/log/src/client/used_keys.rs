@@ -10,14 +10,15 @@ use crate::record::{IdempotencyKey, Outcome, Record};
 use crate::state::{IdempotencyKeys, Key, KeyUse};
 use crate::voter::keys::FetchKeys;
 
-/// The hash of a key's name, and the fingerprint of the request that has used it.
+/// The hash of a key's name, and the fingerprint of the request that has used it. That is 0 if the key was only refused,
+/// which makes a later sending look for its verdict.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UsedKey {
     pub name: u128,
     pub fingerprint: u64,
 }
 
-/// A few thousand keys at most.
+/// A few thousand used keys at most, and with the last of those the refused ones.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct UsedKeys {
     pub keys: Vec<UsedKey>,
@@ -30,19 +31,22 @@ pub struct UsedKeys {
 pub enum NextKeys {
     /// In the file of this name.
     Filed(Commit),
-    /// These are the last, each with its commit.
+    /// These are the last, each with its commit, and all that were lately refused.
     Latest(Vec<(Commit, UsedKey)>),
 }
 
 impl NextKeys {
-    pub(crate) fn after(commit: Commit, keys: &IdempotencyKeys) -> Self {
-        let latest = || Self::Latest(keys.recent.open_keys().map(with_commit).collect());
+    pub(crate) fn after(commit: Commit, keys: &IdempotencyKeys, refused: impl Iterator<Item = Key>) -> Self {
+        let refused = refused.map(|name| (0, UsedKey { name: name.bits(), fingerprint: 0 }));
+        let latest =
+            || Self::Latest(keys.recent.open_keys().filter_map(with_commit).chain(refused).collect());
         keys.file_names().find(|&name| name > commit).map_or_else(latest, Self::Filed)
     }
 }
 
-fn with_commit((name, KeyUse { commit, fingerprint }): (Key, KeyUse)) -> (Commit, UsedKey) {
-    (commit, UsedKey { name: name.bits(), fingerprint })
+/// The keys of small loads have no fingerprint. A loader's calls name their cluster, so no other takes them.
+fn with_commit((name, KeyUse { commit, fingerprint }): (Key, KeyUse)) -> Option<(Commit, UsedKey)> {
+    (fingerprint != 0).then(|| (commit, UsedKey { name: name.bits(), fingerprint }))
 }
 
 impl Log {
@@ -53,17 +57,16 @@ impl Log {
             Outcome::KeysAfter(NextKeys::Filed(name)) => {
                 let leader = self.leader().ok_or_else(|| self.0.unreachable("it knows of no leader"))?;
                 let generation = self.0.env.net.call(leader, FetchKeys { name }).await?;
-                (generation.keys.iter().copied().map(with_commit).collect(), (name < through).then_some(name))
+                let rest_after = if name < through { name } else { Commit::MAX };
+                (generation.keys.iter().copied().filter_map(with_commit).collect(), Some(rest_after))
             }
             Outcome::Refused(reason) => return Err(Error::Invalid(reason)),
             other => {
                 return Err(Error::Internal(format!("the log was asked for its keys, and said {other:?}")));
             }
         };
-        // The keys of small loads have no fingerprint. A loader's calls name their cluster, so no other takes them.
-        let is_wanted = |(commit, key): &(Commit, UsedKey)| {
-            (after + 1..=through).contains(commit) && key.fingerprint != 0
-        };
+        let is_wanted =
+            |(commit, key): &(Commit, UsedKey)| after < *commit && *commit <= through || key.fingerprint == 0;
         Ok(UsedKeys { keys: found.into_iter().filter(is_wanted).map(|(_, key)| key).collect(), rest_after })
     }
 

@@ -155,7 +155,8 @@ impl Sequencer {
         }
         if let &Record::ReadKeysAfter(commit) = record {
             let refusal = record.refusal_in(self.state.layout.format);
-            let keys = || Outcome::KeysAfter(NextKeys::after(commit, &self.state.keys));
+            let keys =
+                || Outcome::KeysAfter(NextKeys::after(commit, &self.state.keys, self.state.lately_refused()));
             return Some((self.last, refusal.unwrap_or_else(keys)));
         }
         let key = record.key()?;

@@ -149,6 +149,11 @@ impl State {
         self.refused_keys.may_have_since(key, time_ms.saturating_sub(idempotency::KEY_LIFE_MS))
     }
 
+    /// The keys that have a [`Self::last_withdrawal`] of their own. One may come twice.
+    pub fn lately_refused(&self) -> impl Iterator<Item = Key> {
+        self.refused_keys.keys_since(self.time_ms.saturating_sub(idempotency::KEY_LIFE_MS))
+    }
+
     pub fn apply_load(&mut self, commit: Commit, record: LoadRecord) -> (LoadOutcome, LoadEffects) {
         let mut effects = LoadEffects::default();
         let Self { layout, zones, counters, loads, .. } = self;

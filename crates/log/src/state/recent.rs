@@ -122,6 +122,13 @@ impl RecentKeys {
         self.open.iter().map(|(&key, &first_use)| (key, first_use))
     }
 
+    /// The keys that may have been inserted since `time_ms`.
+    pub fn keys_since(&self, time_ms: u64) -> impl Iterator<Item = Key> {
+        let sealed = self.sealed.iter().filter(move |it| it.newest_ms >= time_ms).flat_map(|it| &it.keys);
+        let open = self.open.keys().filter(move |_| self.newest_ms >= time_ms);
+        sealed.map(|(key, _)| key).chain(open).copied()
+    }
+
     /// The time of the last key, unless it is in a generation.
     pub fn open_newest_ms(&self) -> Option<u64> {
         (!self.open.is_empty()).then_some(self.newest_ms)

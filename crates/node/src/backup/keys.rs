@@ -21,8 +21,8 @@ impl GetKeys {
 
 impl Call for GetKeys {
     const PATH: &'static str = "/load/backup/keys";
-    /// One generation of keys, as it is fetched, decoded and sent on.
-    const WORKING_BYTES: usize = 1 << 20;
+    /// One generation of used keys and all refused ones, as they are fetched and sent on.
+    const WORKING_BYTES: usize = 3 << 20;
     type Reply = UsedKeys;
 
     async fn answer(self, node: &Node) -> Result<UsedKeys> {

@@ -1,6 +1,6 @@
 //! The idempotency keys of the writes in a backup, so that one which is sent again to the restored cluster applies once.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use hexad_log::{UsedKey, UsedKeys};
 use hexad_model::{Commit, Error, Result};
@@ -9,13 +9,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::Cluster;
 
-/// A write is promised its key for ten minutes, and the rest allows for two clocks. Later on, a client may mean a
-/// new write by an old key.
-const AGE_MAX: Duration = Duration::from_secs(30 * 60);
 const NAME_DIGITS: usize = 32;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SavedKeys {
+    /// Only for people. Two machines' clocks cannot tell whether a write may still be repeated.
     saved_at_unix_s: u64,
     /// Each is a name and a fingerprint, in hexadecimal digits.
     keys: Vec<String>,
@@ -46,9 +44,6 @@ impl SavedKeys {
 
     /// Call it only once the backup's quads are in the cluster, since a repeat is then told that its write is there.
     pub fn restore(&self, cluster: &Cluster) -> Result<()> {
-        if now_unix_s() > self.saved_at_unix_s.saturating_add(AGE_MAX.as_secs()) {
-            return Ok(());
-        }
         cluster.layout().format.require(GetKeys::SINCE, "restoring idempotency keys")?;
         self.keys.chunks(AddKeys::KEYS_MAX).try_for_each(|texts| {
             let keys = texts.iter().map(|text| parse(text)).collect::<Option<_>>();
