@@ -6,12 +6,10 @@
 
 use hexad_log::SizeBound;
 use hexad_model::{Error, Result};
-use hexad_node::load::{CountTriples, ReadCommit};
+use hexad_node::load::{CountTriples, KEPT_PERCENT_MIN, ReadCommit};
 
 use crate::cluster::Cluster;
 use crate::settings::Settings;
-
-const KEPT_PERCENT_MIN: u64 = 90;
 
 /// Why a load counts again.
 pub(crate) const MAY_HAVE_GROWN: &str = "the graph may have outgrown the release since it was counted";

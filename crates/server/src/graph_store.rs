@@ -50,6 +50,7 @@ struct Operation<'a> {
     /// For a dataset it is the default graph, which always exists.
     graph: GraphName,
     is_dataset: bool,
+    allow_loss: bool,
 }
 
 /// Those of a `PUT` or `POST`.
@@ -79,7 +80,7 @@ async fn read(server: &Arc<Server>, client: &Client, head: &Parts) -> Result<Res
         client.arrived,
         deadline,
     );
-    Operation { server, head, job, graph, is_dataset: false }.get(parameters).await
+    Operation { server, head, job, graph, is_dataset: false, allow_loss: false }.get(parameters).await
 }
 
 async fn write(server: &Arc<Server>, client: &Client, head: Parts, body: Body) -> Result<Response, Problem> {
@@ -111,7 +112,7 @@ async fn run_write(
     server: &Arc<Server>,
     head: &Parts,
     body: Body,
-    parameters: Parameters,
+    mut parameters: Parameters,
     named: Result<Option<GraphName>, Problem>,
     job: &Arc<Job>,
 ) -> Result<Response, Problem> {
@@ -128,6 +129,8 @@ async fn run_write(
         };
     let understood = async {
         let named = named?;
+        let allow_loss =
+            head.method == Method::PUT && parameters.take_spelled_flag("allow-loss")?.unwrap_or(false);
         parameters.refuse_unknown("a write to /store")?;
         conditions::refuse_unsupported(&head.headers)?;
         let documents = if head.method != Method::DELETE {
@@ -147,13 +150,13 @@ async fn run_write(
         if is_dataset {
             conditions::refuse_conditional(&head.headers, "a POST of a whole dataset")?;
         }
-        Ok((named, documents, is_dataset))
+        Ok((named, documents, is_dataset, allow_loss))
     };
-    let (named, documents, is_dataset) = match understood.await {
+    let (named, documents, is_dataset, allow_loss) = match understood.await {
         Ok(understood) => understood,
         Err(problem) => return Err(Box::pin(key.refuse_parameters(server, problem)).await),
     };
-    let key = request_key(server, key, head, named.as_ref(), &documents, long.clone()).await?;
+    let key = request_key(server, key, head, named.as_ref(), allow_loss, &documents, long.clone()).await?;
     let key = key.as_ref();
 
     let is_minted = named.is_none() && !is_dataset;
@@ -163,7 +166,7 @@ async fn run_write(
         None if head.method == Method::POST => minted::name(server, key).into(),
         None => return Err(no_graph_named()),
     };
-    let mut operation = Operation { server, head, job: job.clone(), graph, is_dataset };
+    let mut operation = Operation { server, head, job: job.clone(), graph, is_dataset, allow_loss };
     let may_rename = is_minted && key.is_some();
     let write = async {
         if !is_dataset {
@@ -237,11 +240,13 @@ async fn request_key(
     key: ClientKey,
     head: &Parts,
     graph: Option<&GraphName>,
+    allow_loss: bool,
     documents: &[Stored],
     long: Option<Contents>,
 ) -> Result<Option<RequestKey>, Problem> {
     let graph = graph.map(ToString::to_string).unwrap_or_default();
     let mut parts = vec![head.method.as_str().as_bytes(), graph.as_bytes()];
+    parts.extend(allow_loss.then_some(b"allow-loss".as_slice()));
     for name in ["if-match", "if-none-match"] {
         parts.extend(head.headers.get_all(name).iter().flat_map(|value| [name.as_bytes(), value.as_bytes()]));
     }
@@ -333,7 +338,7 @@ impl Operation<'_> {
             key_if_empty: key.map(|key| key.for_log(true)),
             is_void_if_empty: true,
         });
-        let update = Update { operations: vec![self.drop_graph()] };
+        let update = Update { operations: vec![self.drop_graph()], has_document: false };
         let request = answer::update_request(
             &self.job,
             Client::of(self.head),
@@ -418,10 +423,12 @@ impl Operation<'_> {
         });
         let request = |insertion, rooms: &[Room]| {
             let replaced = (self.head.method == Method::PUT).then(|| self.drop_graph());
-            let update = Update { operations: [replaced, insertion].into_iter().flatten().collect() };
+            let operations = [replaced, insertion].into_iter().flatten().collect();
+            let update = Update { operations, has_document: true };
             let key = key.map(|key| key.for_log(is_minted));
             UpdateRequest {
                 precondition,
+                allow_loss: self.allow_loss,
                 ..answer::update_request(&self.job, Client::of(self.head), update, rooms, key)
             }
         };

@@ -12,6 +12,8 @@ use spargebra::term::{GraphName, GroundQuad, GroundQuadPattern, Quad, QuadPatter
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Update {
     pub operations: Vec<Operation>,
+    /// Whether it inserts the triples of a `LOAD` or `PUT`, whose document may have been cut between two statements.
+    pub has_document: bool,
 }
 
 /// One operation of an update.

@@ -1,6 +1,7 @@
 //! A write does what was sent or is refused: idempotency keys, conditions, parameters, and bodies that are missing.
 
 mod asked_graphs;
+mod cut_releases;
 mod emptied_by_accident;
 mod late_sendings;
 mod other_stores;

@@ -19,6 +19,9 @@ use crate::{
     AnswerSink, Explain, Node, QueryRequest, ReadScope, SnapshotChoice, despite_overload, writer_name,
 };
 
+/// A release with fewer triples than this share of the graph that it replaces may have been cut.
+pub const KEPT_PERCENT_MIN: u64 = 90;
+
 /// The exact number of triples in a named graph, with every write that was acknowledged before the call.
 #[derive(Serialize, Deserialize)]
 pub struct CountTriples {

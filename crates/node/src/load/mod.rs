@@ -47,7 +47,7 @@ pub use calls::{
 };
 pub(crate) use confined::answer_peers;
 pub use formats::{FORMATS_HEADER, check_formats, known_formats, wrong_version};
-pub use graph_size::CountTriples;
+pub use graph_size::{CountTriples, KEPT_PERCENT_MIN};
 pub(crate) use janitor::{expire_abandoned, expire_overlong, let_loads_overtake, remove_ended};
 pub use packed::IdsOfPacked;
 pub use quotas::Grant;

@@ -1,7 +1,8 @@
-//! Two rules that keep a mistyped name or a failed download from costing triples.
+//! Three rules that keep a mistyped name or a failed download from costing triples.
 //!
 //! 1. If a source was [missing](Sources::missing), the update removes no stored triple.
 //! 2. After a [doubt](Sources::doubt), no graph that it wipes and refills ends up smaller.
+//! 3. If it loads a document, no large graph that it wipes and fills [shrinks by much](refuse_cut_release).
 //!
 //! They are judged once, on the net effect of all operations, so it does not matter how the update is spelt. Some sound
 //! updates look just like accidents, and their clients must allow the loss. See journal/missing-sources.md.
@@ -22,12 +23,15 @@ use super::changes::Changes;
 use super::sources::{Sources, has_no_triple, in_words};
 use super::view::{RowCount, View};
 use super::{UpdateRequest, graph_name};
+use crate::load::KEPT_PERCENT_MIN;
 use crate::write::{GraphTally, Placeholders};
 use crate::{AnswerSink, Node, StagedWrite};
 
 const PROBES_AT_ONCE: usize = 4;
 /// How many deleted triples one probe looks for.
 const LOOKED_UP_MAX: usize = 1000;
+/// A smaller graph is a record that people edit, and may shrink as they like.
+const RELEASE_TRIPLES_MIN: u64 = 1000;
 
 /// What the verdict rests on, beyond the operations' own reads: some graphs, as they were at this snapshot.
 pub(super) type Checked = Option<(Commit, Vec<ReadPattern>)>;
@@ -92,6 +96,48 @@ pub(super) async fn judge(
     changes.note_reads(checked.len())?;
     Ok((!checked.is_empty())
         .then(|| (view.commit(), checked.into_iter().map(ReadPattern::of_graph).collect())))
+}
+
+/// Fails if the update breaks the third rule. A document that ends between two statements looks whole, and only its size gives
+/// it away. The count is no read of the commit, so that the writers of one graph do not conflict.
+pub(super) async fn refuse_cut_release(
+    node: &Arc<Node>,
+    request: &UpdateRequest,
+    sources: &Sources,
+    changes: &Changes,
+    staged: Option<&StagedWrite>,
+) -> Result<()> {
+    let view = View::unchanged(node, request, node.permitted_snapshot(request.deadline).await?).probing();
+    let effects = match staged {
+        Some(staged) => Effects::of_staged(node, staged, view.commit()).await?,
+        None => Some(Effects::in_memory(changes)),
+    };
+    let Some(mut effects) = effects else { return Ok(()) };
+    effects.add_clears(changes, sources, None).await?;
+    let filled = effects.iter().filter(|(_, effect)| effect.tally.inserts > 0);
+    let mut judged = Vec::from_iter(filled.filter_map(|(name, Effect { is_cleared, tally, .. })| {
+        let graph = graph_of(name).filter(|it| view.may_read(it))?;
+        let too_many = (tally.inserts * 100 / KEPT_PERCENT_MIN + 1).max(RELEASE_TRIPLES_MIN);
+        // Deletes can have wiped only a graph that has no more triples than they are.
+        let limit = if *is_cleared { too_many } else { tally.deletes + 1 };
+        let refused = too_many..if *is_cleared { u64::MAX } else { limit };
+        (!refused.is_empty()).then_some((graph, tally.inserts, limit, refused))
+    }));
+    judged.sort_by_cached_key(|(graph, ..)| in_words(graph));
+    for some in judged.chunks(PROBES_AT_ONCE) {
+        let counts = some.iter().map(|(graph, _, limit, _)| count(&view, any_triple_of(graph), *limit));
+        for ((graph, inserts, _, refused), triples) in some.iter().zip(try_join_all(counts).await?) {
+            if refused.contains(&triples) {
+                return Err(Error::Invalid(format!(
+                    "this would replace {} with {inserts} distinct triples, which is under {KEPT_PERCENT_MIN}% of those \
+                     that it has. The document may be cut short. Nothing was changed. If the graph is meant to shrink, \
+                     send the request with allow-loss=true (hexad update --allow-loss)",
+                    in_words(graph)
+                )));
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Whether a template inserts into `GRAPH ?g`.

@@ -73,6 +73,7 @@ pub async fn load_documents(
             Err(problem) => return Err(problem),
         };
         *operation = Operation::InsertData { data };
+        update.has_document = true;
     }
     Ok((loaded_room, all_unmapped))
 }

@@ -20,7 +20,7 @@ impl Parser<'_, '_> {
         loop {
             self.prologue()?;
             if self.tokens.peek()?.kind == Kind::End {
-                return Ok(Update { operations });
+                return Ok(Update { operations, has_document: false });
             }
             // Each operation is planned alone.
             self.limits.operators = 0;
