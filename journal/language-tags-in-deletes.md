@@ -16,4 +16,6 @@ With every clause of an update that can remove triples, `DROP GRAPH :report; INS
 
 **Cost.** `BIND(LANG(?l) AS ?t)` and `REGEX(LANG(?l), …)` in a delete now need `LCASE`, even where they were right. The check runs on the parsed update, so lowering a query no longer tracks origins. That was not timed.
 
-**What passes, by design.** `LCASE(LANG(?l)) != "en-GB"` deletes every label, as it does in any store. So does a comparison with a tag that an earlier request stored. Inside a `SERVICE`, `LANG` is the endpoint's.
+**A constant in the wrong case (KN19).** `LCASE(LANG(?l)) != "en-GB"` deleted every label, and the rule's own refusal had told people to write `LCASE`. A comparison of that call, or of a variable that it is bound to, with a constant that can never match is now refused. Test: `a_clean_up_that_compares_a_folded_tag_with_a_constant_in_another_case_is_refused`.
+
+**What passes, by design.** A comparison with a tag in capitals that is stored or computed deletes every label, as it does in any store. Inside a `SERVICE`, `LANG` is the endpoint's.

@@ -118,6 +118,23 @@ fn a_clean_up_with_a_listed_use_of_lang_ignores_case() {
 }
 
 #[test]
+fn a_clean_up_that_compares_a_folded_tag_with_a_constant_in_another_case_is_refused() {
+    let cluster = Cluster::start(1);
+    cluster.update(1, LABELS).ok();
+    for rest in [
+        "FILTER(LCASE(LANG(?l)) != 'en-GB')",
+        "FILTER(UCASE(LANG(?l)) NOT IN ('FR', 'en-GB'))",
+        "FILTER(!STRENDS(LCASE(LANG(?l)), '-GB'))",
+        "BIND(LCASE(LANG(?l)) AS ?t) FILTER(!sameTerm('en-GB', ?t))",
+    ] {
+        let reply = cluster
+            .update(1, &format!("DELETE {{ ?s <urn:label> ?l }} WHERE {{ ?s <urn:label> ?l {rest} }}"));
+        assert!(reply.status == 400 && reply.text().contains("never matches"), "{rest}: {}", reply.text());
+        assert_eq!(labels(&cluster).len(), 2, "{rest}");
+    }
+}
+
+#[test]
 fn a_clean_up_with_any_other_use_is_refused_and_works_as_the_refusal_says() {
     let cluster = Cluster::start(1);
     let with_bind = [

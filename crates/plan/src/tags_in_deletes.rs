@@ -3,8 +3,11 @@
 //! Tags are stored in lower case, so a clean-up that spares `"en-GB"` by the exact string would spare nothing. Where a
 //! string goes cannot be followed, so the uses in which case cannot matter are listed, and any other is refused.
 
+use std::collections::HashMap;
+
 use hexad_model::{Error, Result};
 use hexad_sparql::{Operation, operands};
+use oxrdf::Variable;
 use spargebra::algebra::{AggregateExpression, Expression, Function, GraphPattern, OrderExpression};
 
 /// Checks each `WHERE` clause up to the last operation that can remove a triple. An earlier one counts, since it can
@@ -30,7 +33,7 @@ pub fn check_tags_in_deletes(operations: &[Operation]) -> Result<()> {
             walk.open_expression(expression);
         }
     }
-    Ok(())
+    walk.comparisons.iter().try_for_each(|it| walk.check_constants(it))
 }
 
 /// What is still to be looked at. A `LANG` in a listed place never gets here.
@@ -38,11 +41,17 @@ pub fn check_tags_in_deletes(operations: &[Operation]) -> Result<()> {
 struct Walk<'a> {
     patterns: Vec<&'a GraphPattern>,
     expressions: Vec<&'a Expression>,
+    /// What has been met: the tests of one string against others, and what `AS` gives to variables.
+    comparisons: Vec<&'a Expression>,
+    bound: HashMap<&'a Variable, &'a Expression>,
 }
 
 impl<'a> Walk<'a> {
     fn open_pattern(&mut self, pattern: &'a GraphPattern) {
         use GraphPattern as P;
+        if let P::Extend { variable, expression, .. } = pattern {
+            self.bound.insert(variable, expression);
+        }
         match pattern {
             // An endpoint's `LANG` gives its own spelling.
             P::Bgp { .. } | P::Path { .. } | P::Values { .. } | P::Service { .. } => {}
@@ -77,9 +86,42 @@ impl<'a> Walk<'a> {
         }
     }
 
+    /// Fails if a tag in one case is compared with a constant in another, which it can never match.
+    fn check_constants(&self, comparison: &Expression) -> Result<()> {
+        use Expression as E;
+        let sides = operands(comparison);
+        let fold = sides.iter().find_map(|&side| {
+            let value = if let E::Variable(name) = side { self.bound.get(name).copied()? } else { side };
+            match value {
+                E::FunctionCall(Function::LCase, it) if it.iter().any(is_tag) => {
+                    Some(str::to_lowercase as fn(&str) -> String)
+                }
+                E::FunctionCall(Function::UCase, it) if it.iter().any(is_tag) => Some(str::to_uppercase),
+                _ => None,
+            }
+        });
+        let Some(fold) = fold else { return Ok(()) };
+        let mut texts =
+            sides.iter().filter_map(|it| if let E::Literal(it) = it { Some(it.value()) } else { None });
+        let Some(text) = texts.find(|text| fold(text) != *text) else { return Ok(()) };
+        Err(Error::Invalid(format!(
+            "this update deletes, and compares {text:?} with a language tag whose case it has changed, which never \
+             matches. So it could delete the wrong triples. Write {:?}",
+            fold(text)
+        )))
+    }
+
     fn open_expression(&mut self, expression: &'a Expression) {
-        if let Expression::Exists(pattern) = expression {
-            self.patterns.push(pattern);
+        use {Expression as E, Function as F};
+        match expression {
+            E::Exists(pattern) => self.patterns.push(pattern),
+            E::Equal(..)
+            | E::SameTerm(..)
+            | E::In(..)
+            | E::FunctionCall(F::StrStarts | F::StrEnds | F::Contains, _) => {
+                self.comparisons.push(expression)
+            }
+            _ => {}
         }
         let caseless_from = first_caseless_operand(expression);
         for (position, operand) in operands(expression).into_iter().enumerate() {
