@@ -10,6 +10,9 @@ use crate::vocabulary::*;
 const PREFIXES: &str = "PREFIX rdf: <http://www.w3.org/1999/02/22-rdf-syntax-ns#> \
                         PREFIX rdfs: <http://www.w3.org/2000/01/rdf-schema#> PREFIX owl: <http://www.w3.org/2002/07/owl#>";
 
+/// The predicates that make their subject a class expression.
+const EXPRESSION_FORMS: &str = "owl:intersectionOf owl:unionOf owl:complementOf owl:oneOf owl:onProperty";
+
 /// The most axioms that [`of_other_kinds`] gives.
 pub const LISTED_MAX: usize = 10_000;
 
@@ -160,9 +163,12 @@ pub fn of_other_kinds(reads_relations: bool) -> Arc<Query> {
     let pattern = format!(
         "{{ VALUES ?p {{ owl:sameAs owl:differentFrom owl:disjointWith owl:disjointUnionOf owl:propertyDisjointWith owl:hasKey }}
             ?s ?p ?o }}
-         UNION {{ VALUES ?p {{ owl:intersectionOf owl:unionOf owl:complementOf owl:oneOf owl:onProperty }} ?s ?p ?o FILTER(isIRI(?s)) }}
+         UNION {{ VALUES ?p {{ {EXPRESSION_FORMS} }} ?s ?p ?o FILTER(isIRI(?s)) }}
          UNION {{ VALUES ?p {{ rdfs:subClassOf owl:equivalentClass }} ?s ?p ?o FILTER(!({is_between_names})) {unless_relation} }}
-         UNION {{ VALUES ?p {{ rdf:type }} ?o a ?kind . ?s a ?o FILTER(isBlank(?o)) VALUES ?kind {{ owl:Restriction owl:Class }} }}
+         UNION {{ VALUES ?p {{ rdf:type }} ?s a ?o
+                  {{ SELECT DISTINCT ?o {{
+                       {{ VALUES ?kind {{ owl:Restriction owl:Class }} ?o a ?kind }}
+                       UNION {{ VALUES ?form {{ {EXPRESSION_FORMS} }} ?o ?form [] }} FILTER(isBlank(?o)) }} }} }}
          UNION {{ VALUES ?p {{ rdf:type }} ?s a ?o
                   VALUES ?o {{ owl:FunctionalProperty owl:InverseFunctionalProperty owl:ReflexiveProperty owl:IrreflexiveProperty
                               owl:AsymmetricProperty owl:AllDifferent owl:AllDisjointClasses owl:AllDisjointProperties

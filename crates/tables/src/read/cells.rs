@@ -93,6 +93,13 @@ fn set_as_decoded(slot: &mut Slot, array: &dyn Array, row: usize, zone: &str) ->
         }
         DataType::Timestamp(unit, zone) => {
             let moment = match unit {
+                // DuckDB writes its infinities so. In the other units they are beyond any year.
+                TimeUnit::Nanosecond
+                    if number::<TimestampNanosecondType>(array, row).unsigned_abs()
+                        >= i64::MAX.unsigned_abs() =>
+                {
+                    None
+                }
                 TimeUnit::Nanosecond => {
                     array.as_primitive::<TimestampNanosecondType>().value_as_datetime(row)
                 }
