@@ -40,7 +40,7 @@ figures come from a machine that was busy with other work, or from single runs o
 - [What an update has read](update-conflicts.md), [one copy of its earlier changes](overlays.md), and [idempotency keys](idempotency-keys.md)
 - [Updates of any size](large-updates.md)
 - [Writes that did something other than what was sent](misread-writes.md): keys, conditions, names and parameters
-- [Missing sources](missing-sources.md) and [language tags in deletes](language-tags-in-deletes.md): closed rules in place of guesses
+- [Missing sources](missing-sources.md), [the graphs that a clause asks for](asked-graphs.md) and [language tags in deletes](language-tags-in-deletes.md): closed rules in place of guesses
 - [Discarding entries only behind the base](discarding-only-behind-the-base.md)
 - [Serving only from format 16](serving-only-from-format-16.md)
 - [Which backup a restore takes](backup-choice.md), and [when a dump replaces another](dumps-replace.md)

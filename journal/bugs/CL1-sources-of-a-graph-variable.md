@@ -31,3 +31,5 @@ Each reads a graph without a triple and removes something, as the accidents do.
 
 A second independent test found two more gaps, which 14e1b461 has too. A `UNION` turned off the check that some graph exists, even in a `NOT EXISTS` (LA3); that is fixed, and `fixed/LA3-*.py` shows it.
 A stored name that is looked up only after the `GRAPH ?g` is not checked (LA2). That stays open, since such triples can also just describe the graphs that were found, and taking them for sources refused sound updates (SV3).
+
+Those gaps, and the computed and renamed names above, were then closed by [another design](../asked-graphs.md).

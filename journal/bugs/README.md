@@ -15,7 +15,7 @@ Independent tests found the bugs of the first six tables. Those with `KN` were k
 | DK4, DK5, DK6 | A failed read let a recovery drop a write, or give ids out twice. | fixed | [DK4-what-could-not-be-read](DK4-what-could-not-be-read.md) |
 | DK1, OP1 | The loader trusted changed temporary files, and a dump deleted an edited one. | fixed | [DK1-temporary-files-have-no-checksum](DK1-temporary-files-have-no-checksum.md) |
 | OS1, OS2, I27v | Values that were sent to a `SERVICE` lost or invented rows, and `SERVICE SILENT` passed over a rate limit by 503. | fixed, but see SV6 | [OS1-values-sent-to-a-service](OS1-values-sent-to-a-service.md) |
-| CL1, CL2, CL7, CN1 | A delete against a missing or unreadable source emptied a graph. | fixed, but see SV2 | [CL1-sources-of-a-graph-variable](CL1-sources-of-a-graph-variable.md) |
+| CL1, CL2, CL7, CN1 | A delete against a missing or unreadable source emptied a graph. | fixed | [CL1-sources-of-a-graph-variable](CL1-sources-of-a-graph-variable.md) |
 | US1, US9, RC3, CL3 | With `infer`, paths lost or gained rows, and `ADD` stored nothing. | fixed | [US1-paths-from-inferred-classes](US1-paths-from-inferred-classes.md) |
 | US8, OS9 | Updates and `/mcp` inferred nothing without a word. | fixed | [KN31-axioms-in-a-graph-that-nobody-chose](KN31-axioms-in-a-graph-that-nobody-chose.md) |
 | US2, US3, US10, US11, OS3, AC7 | Data that was not checked conformed, and a stored predicate broke the schema. | fixed | [US2-unchecked-data-conforms](US2-unchecked-data-conforms.md) |
@@ -29,7 +29,7 @@ Independent tests found the bugs of the first six tables. Those with `KN` were k
 | no id | Shapes with relative IRIs missed their targets. | fixed | [US2-unchecked-data-conforms](US2-unchecked-data-conforms.md) |
 | no id | Joins at rdflib had too few rows. | fixed | [OS1-values-sent-to-a-service](OS1-values-sent-to-a-service.md) |
 | no id | Shapes with targets of their own in an `owl:imports` are not checked. A warning now names the import. | partly fixed | [US2-unchecked-data-conforms](US2-unchecked-data-conforms.md) |
-| no id | DuckDB's infinite timestamp in nanoseconds loads as a day in 2262. | not begun | [open](open.md) |
+| no id | DuckDB's infinite timestamp in nanoseconds loads as a day in 2262. | fixed | [infinite-timestamp-loads-as-a-day](infinite-timestamp-loads-as-a-day.md) |
 
 ## Leaks, erasure and the audit
 
@@ -83,7 +83,7 @@ Independent tests found the bugs of the first six tables. Those with `KN` were k
 | CL6, I25v, I28v, I32v | A dump's name, a bucket's certificate, a JWT's algorithm and a pointer of Git LFS get a poor error or none. | not begun | [open](open.md) |
 | OS8 | `/mcp` agreed to a version whose batches it refused. | fixed | [OS8-mcp-version-with-batches](OS8-mcp-version-with-batches.md) |
 | OS10 | `service_credentials` could not sign in where Digest is asked for. | fixed | [AC8-credentials-of-endpoints](AC8-credentials-of-endpoints.md) |
-| CN2, CN4 | A JWT got a misleading 403, or a needless 401. | fixed, but see SV5 | [CN2-jwts](CN2-jwts.md) |
+| CN2, CN4 | A JWT got a misleading 403, or a needless 401. | fixed | [CN2-jwts](CN2-jwts.md) |
 | CN3 | `find` of `/mcp` counted texts, and not resources. | fixed | [CN3-find-counts-texts](CN3-find-counts-texts.md) |
 | OR2 | `hexad recover` overlooked nodes that wait to start. | fixed | [OR1-undoing-revives-a-token](OR1-undoing-revives-a-token.md) |
 | OR3 | `--without-absent` does not pass a dead voter, as the manual said it would. The tester found the wait right, so the manual is corrected. | fixed | |
@@ -97,9 +97,9 @@ Independent tests found the bugs of the first six tables. Those with `KN` were k
 | DS2, DS2b | An old voter that could not read its log claimed to have no later write. | fixed | [DK4-what-could-not-be-read](DK4-what-could-not-be-read.md) |
 | DS3 | A streamed answer outlasted a purge. | fixed | [QP2-purge-misses-copies](QP2-purge-misses-copies.md) |
 | SV1, SV3 | The fix of CL1 let a mistyped name pass, and refused sound deletes. | fixed | [CL1-sources-of-a-graph-variable](CL1-sources-of-a-graph-variable.md) |
-| SV2 | A `GRAPH ?g` that finds no graph lets a delete pass. | partly fixed | [CL1-sources-of-a-graph-variable](CL1-sources-of-a-graph-variable.md) |
-| SV4 | After the fix of OS1, a join through a path with `+` failed at Virtuoso. A lone one works again. | partly fixed | [forms-sent-to-a-service](../forms-sent-to-a-service.md) |
-| SV5 | A keyed write's 403 for a JWT's graphs is not final. | not begun | [open](open.md) |
+| SV2 | A `GRAPH ?g` that found no graph let a delete pass. | fixed | [SV2-graphs-that-a-clause-asks-for](SV2-graphs-that-a-clause-asks-for.md) |
+| SV4 | After the fix of OS1, a join through a path with `+` failed at Virtuoso. | fixed | [SV4-paths-without-a-start](SV4-paths-without-a-start.md) |
+| SV5 | A keyed write's 403 for a JWT's graphs was not final. | fixed | [LT5-final-refusals-and-restored-keys](LT5-final-refusals-and-restored-keys.md) |
 | SV6 | Values that were sent to Virtuoso still invented rows. A comparison of an IRI with a number is left. | partly fixed | [forms-sent-to-a-service](../forms-sent-to-a-service.md) |
 | LD1 | The manual's renewal of labels cut blank graphs loose. | fixed | [AC15-labels-count-hidden-nodes](AC15-labels-count-hidden-nodes.md) |
 | LD2, LD3, LD4, LD6, LD7 | Sound Parquet was refused, and tables still gave wrong cells or passed the loader's memory. | fixed | [US4-tables-load-wrong-cells](US4-tables-load-wrong-cells.md) |
@@ -114,10 +114,10 @@ Independent tests found the bugs of the first six tables. Those with `KN` were k
 | LT1 | An undefined prefix of JSON-LD still let bad data conform. | fixed | [US2-unchecked-data-conforms](US2-unchecked-data-conforms.md) |
 | LT3, LT4 | The fixes of LD4 and LD2 made up triples, and lost a column's type. | fixed | [US4-tables-load-wrong-cells](US4-tables-load-wrong-cells.md) |
 | LT6 | Mending overwrote sound records of the audit. | fixed | [AC11-audit-loses-records](AC11-audit-loses-records.md) |
-| LT2, LT5 | A restore drops the keys if its clock is fast, and forgets final refusals. | not begun | [open](open.md) |
-| LT7 | `explain` omits an ignored assertion of a class expression. | not begun | [open](open.md) |
+| LT2, LT5 | A restore dropped the keys if its clock was fast, and forgot final refusals. | fixed | [LT5-final-refusals-and-restored-keys](LT5-final-refusals-and-restored-keys.md) |
+| LT7 | `explain` omits an ignored assertion of a class expression. | fixed | [LT7-explain-omits-a-class-expression](LT7-explain-omits-a-class-expression.md) |
 | LA1 | After the fix of LT3, a kept cell reached the later pieces of a split text. | fixed | [US4-tables-load-wrong-cells](US4-tables-load-wrong-cells.md) |
-| LA2 | A look-up after `GRAPH ?g` lets a delete pass without its source. | not begun | [CL1-sources-of-a-graph-variable](CL1-sources-of-a-graph-variable.md) |
+| LA2 | A look-up after `GRAPH ?g` let a delete pass without its source. | fixed | [SV2-graphs-that-a-clause-asks-for](SV2-graphs-that-a-clause-asks-for.md) |
 | LA3 | A `UNION` hid that no graph exists. | fixed | [CL1-sources-of-a-graph-variable](CL1-sources-of-a-graph-variable.md) |
 | LA4 | After the fix of SV6, a path with `+` beside a filter on an optional variable failed at Virtuoso. | fixed | [OS1-values-sent-to-a-service](OS1-values-sent-to-a-service.md) |
 
@@ -133,8 +133,8 @@ Independent tests found the bugs of the first six tables. Those with `KN` were k
 | KN6 | A zone that is recovered beside live ones leaves their writes out for good. | no fix possible; upheld | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
 | KN7 | A recovery takes old copies of disks for current ones. | no fix possible; upheld | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
 | KN8 | A removed replica counts for writes for a second. | not begun; the argument was refuted, though the tester holds that it breaks no promise | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
-| KN9 | A file that ends between two statements is loaded as whole. | not begun; the argument was refuted | [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md) |
-| KN10 | The source of a `LOAD` cuts its answer and ends it properly. | not begun; the argument was refuted | [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
+| KN9 | A file that ends between two statements is loaded as whole. `PUT` and `LOAD` now refuse to shrink a large graph by over a tenth. | partly fixed | [KN9-cut-release-replaces-a-graph](KN9-cut-release-replaces-a-graph.md) |
+| KN10 | The source of a `LOAD` cuts its answer and ends it properly. The same check stops it. | partly fixed | [KN9-cut-release-replaces-a-graph](KN9-cut-release-replaces-a-graph.md) |
 | KN11 | An update in an argument is cut between two operations. | not begun; the argument was refuted | [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
 | KN12 | A CSV file is cut within its last column. | no fix possible; upheld | [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md) |
 | KN13 | Damaged Parquet loads wrong values. hexad's own files now have a checksum. | partly fixed. For others' files, no fix possible; unchecked | [DK1-temporary-files-have-no-checksum](DK1-temporary-files-have-no-checksum.md) |
@@ -143,7 +143,7 @@ Independent tests found the bugs of the first six tables. Those with `KN` were k
 | KN16 | A dump after a delete replaces the last good one, now only if at least half is left. | partly fixed | [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md) |
 | KN17 | A killed dump leaves the earlier one under another name. | breaks no promise; upheld | [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md) |
 | KN18 | The rules on missing sources let some accidents through. | partly fixed. For a source that is only partial, no fix possible; unchecked | [CL1-sources-of-a-graph-variable](CL1-sources-of-a-graph-variable.md) |
-| KN19 | A delete that compares a language tag in capitals removes too much. | breaks no promise; upheld | [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
+| KN19 | A delete that compares a language tag in capitals removes too much. A constant in capitals is now refused. | partly fixed | [language-tags-in-deletes](../language-tags-in-deletes.md) |
 | KN20 | JSON-LD drops unmapped keys with only a warning. | breaks no promise; upheld | [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md) |
 | KN21 | The audit's records had one copy. Only a lost disk's last moment still has no other. | partly fixed | [AC11-audit-loses-records](AC11-audit-loses-records.md) |
 | KN22 | A local cluster keeps all its zones on one disk. | breaks no promise; upheld | [what-is-left-of-the-log-and-recovery](what-is-left-of-the-log-and-recovery.md) |
@@ -162,9 +162,9 @@ Independent tests found the bugs of the first six tables. Those with `KN` were k
 | KN27 | A proxy repeats a write that has no key. | no fix possible; upheld | [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
 | KN28 | A join at Virtuoso loses rows with booleans and doubles. | breaks no promise; upheld | [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
 | KN29 | `service_tags` misses labels whose tag has another case. | breaks no promise; upheld | [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
-| KN30 | A `SERVICE` that cuts its answer by time or bytes is taken for whole. | not begun; the argument was refuted | [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
+| KN30 | A `SERVICE` that cuts its answer by time or bytes is taken for whole. A cap of one solution is now noticed. | partly fixed | [J31-source-that-cuts-its-answer](J31-source-that-cuts-its-answer.md) |
 | KN31 | `infer` gave fewer rows if the ontology was in a named graph. | fixed | [KN31-axioms-in-a-graph-that-nobody-chose](KN31-axioms-in-a-graph-that-nobody-chose.md) |
-| KN32 | Some axioms are ignored. | not begun; the argument was refuted by LT7 | [KN32-what-reasoning-and-the-schema-leave-out](KN32-what-reasoning-and-the-schema-leave-out.md) |
+| KN32 | Some axioms are ignored. | breaks no promise, now that LT7 is fixed; unchecked | [KN32-what-reasoning-and-the-schema-leave-out](KN32-what-reasoning-and-the-schema-leave-out.md) |
 | KN33 | A restriction's edge comes once for every graph. | breaks no promise; upheld | [KN32-what-reasoning-and-the-schema-leave-out](KN32-what-reasoning-and-the-schema-leave-out.md) |
 | KN34 | A tag from `LANG` misses its spelling with capitals. | breaks no promise; upheld | [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
 | KN35 | A computed name of another store's special graph is read as an ordinary one. An update that removes triples is now refused. | partly fixed | [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |

@@ -10,21 +10,18 @@ Where a row or a part of it has no test, it says so.
 
 | issue | bugs | tests and accounts |
 | --- | --- | --- |
-| A cut release can replace a whole graph. | KN9, KN10, KN11 | `put-of-a-cut-release.py`, `KN10-load-of-a-cut-release.py`, `KN11-argument-cut-after-its-drop.py`. A fix of the last must also change `fixed/J13-argument-that-was-cut.py`, which reverts such an update. [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md), [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
-| A delete that compares language tags can remove too much. | KN19 | `KN19-delete-spares-no-tag-in-capitals.py`. [language-tags-in-deletes](../language-tags-in-deletes.md) |
+| An update in an argument can be cut unseen. | KN11 | `KN11-argument-cut-after-its-drop.py`. A fix must also change `fixed/J13-argument-that-was-cut.py`, which reverts such an update. [J13-cut-pipe-commits-its-drop](J13-cut-pipe-commits-its-drop.md) |
+| A delete that compares language tags can remove too much. | the rest of KN19 | `delete-spares-no-stored-tag-in-capitals.py`. [language-tags-in-deletes](../language-tags-in-deletes.md) |
 | A dump can displace the last good one. | the rest of KN16 | `KN16-dump-after-a-delete.py`. [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md) |
-| A load can store wrong values and still succeed. | KN36, and a lead | `KN36-lines-of-an-unclosed-literal.py`, `infinite-timestamp.py`. [J32-bad-input-is-stored](J32-bad-input-is-stored.md) |
+| A load can store wrong values and still succeed. | KN36 | `KN36-lines-of-an-unclosed-literal.py`. [J32-bad-input-is-stored](J32-bad-input-is-stored.md) |
 | A join with a `SERVICE` at Virtuoso can still lose rows. | the rest of SV6, KN28 | None, since it needs Virtuoso. [forms-sent-to-a-service](../forms-sent-to-a-service.md) |
-| A `SERVICE` that cuts its answer can be taken for whole. | KN30 | `endpoint-with-a-cap-of-one.py`. [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
-| `SERVICE SILENT` can lose the rows of a path with `+` at Virtuoso. | the rest of SV4 | `endpoint-that-needs-the-start-of-two-paths.py`. [forms-sent-to-a-service](../forms-sent-to-a-service.md) |
+| A `SERVICE` that cuts its answer can be taken for whole. | the rest of KN30 | `endpoint-that-cuts-by-bytes.py`. [J31-source-that-cuts-its-answer](J31-source-that-cuts-its-answer.md) |
 | A stored name of another store's special graph reads as empty. | KN35 | `J30-stored-name-of-a-special-graph.py`. [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
 | Validation does not follow `owl:imports`. | the rest of US3 | `imported-shapes-are-not-checked.py`. [US2-unchecked-data-conforms](US2-unchecked-data-conforms.md) |
 | A search can miss texts. | KN37, KN38 | `field-in-capitals.py`. KN38 has none, since it is known only from reading. [search-cuts-long-words](search-cuts-long-words.md) |
 | Answers can change across an upgrade without a word. | KN39, KN40 | `KN39-search-before-the-upgrade.py`, and none for the pages. [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md) |
 | JSON-LD departs from its specification in two cases. | KN41 | `KN41-json-ld-follows-propagate-in-an-array.py`, and none for the digits. [json-ld-whole](../json-ld-whole.md) |
-| `explain` does not list every axiom that `infer` ignores. | LT7 | `LT7-explain-omits-an-ignored-axiom.py`. [KN32-what-reasoning-and-the-schema-leave-out](KN32-what-reasoning-and-the-schema-leave-out.md) |
-| A write can be applied twice despite its `Idempotency-Key`. | KN26, LT2, the rest of KN25 | `LT2-restore-drops-keys-by-a-clock.py`, and none for the others. [KN25-keys-in-backups](KN25-keys-in-backups.md), [workbench-sends-an-update-twice](workbench-sends-an-update-twice.md) |
-| A keyed write can be applied after a refusal that was final. | LT5, SV5 | `LT5-refused-write-applies-after-a-restore.py`, `SV5-keyed-403-for-graphs.py` |
+| A write can be applied twice despite its `Idempotency-Key`. | KN26, the rest of KN25 | None: nobody has written one. [KN25-keys-in-backups](KN25-keys-in-backups.md), [workbench-sends-an-update-twice](workbench-sends-an-update-twice.md) |
 | A node can forget a commit that it has shown. | KN4 | None: it is known only from reading. [J7-members-forget-what-they-showed](J7-members-forget-what-they-showed.md) |
 | `hexad recover --roll-back` can bring back a refused write. | KN24 | None, since it needs that version's binary. [J25-torn-note-brings-back-a-refused-write](J25-torn-note-brings-back-a-refused-write.md) |
 | A limited token's `hexad log` may lack a large load after a recovery. | KN44 | None: it is known only from reading. [J28-recovery-loses-a-list-of-graphs](J28-recovery-loses-a-list-of-graphs.md) |

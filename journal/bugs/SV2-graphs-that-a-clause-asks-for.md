@@ -1,0 +1,7 @@
+# SV2, LA2: a delete against a missing graph still emptied another one
+
+- **Found by** two independent tests of the fix of CL1.
+- **How it showed.** A prune got a 204 and emptied its graph if the missing name was one of several computed ones in an `IN` or `||`, was renamed in a subquery, or was looked up after its `GRAPH ?g`, or if the `EXISTS` was bound to a variable.
+- **Cause.** The check chose the parts of the clause that decide `?g` by their form and place.
+- **Fix.** [One rule](../asked-graphs.md), which is judged on the clause's solutions. The same work showed that a subquery's own `?g` was excused if a template wrote to another `?g`.
+- **Tests.** writes: `a_graph_that_is_asked_for_must_exist_however_the_clause_asks`, and five more lines of `missing_sources.txt`. `fixed/LA2-*.py`, `fixed/one-of-two-computed-sources.py` and `fixed/source-renamed-in-a-subquery.py`.
