@@ -16,11 +16,14 @@ So a renamed variable, a bound `EXISTS` and a look-up after the `GRAPH` are no c
 
 **What the rule cannot tell.** `GRAPH ?g { … } ?g :creator :ann` may list releases of which one is missing, or may also describe a paper. So it goes by what a missing graph can do. In an operation that only deletes what it finds, that can only spare triples, and the look-up asks for nothing. Anywhere else it asks.
 
+A graph that is picked by its own triples, as in `GRAPH ?g { ?g :version "typo" … }`, is not asked for: that is a pattern without a match. Nor is one whose pointer is left unbound, since the clause then reads all graphs.
+
 **Cost.** An `INSERT` with such a look-up, in a request that removes triples, now gets a 400 if the look-up also finds something that is no graph. So does one with an alternative that no graph passes.
 The [eight sound idioms](bugs/CL1-sources-of-a-graph-variable.md#needless-refusals-kn109) that were refused still are, by reading: each reads a graph without a triple and removes something, as the accidents do. Every sound update of `missing_sources.txt` still commits.
 A check takes one query more for each computed alternative, and one more where the clause has found its graphs by a look-up. That was not timed.
 
-**A wrong guess.** The first version treated only `?g` itself as the name, and a copy of it like any other value. The test below showed 24 of 660 accidents passing, all with a renamed variable beside a catalogue.
+**A wrong guess.** The first version treated only `?g` itself as the name, and a copy of it like any other value. The test below showed 24 of 660 accidents passing, all with a renamed variable beside a catalogue. It also took any `LIMIT` for a test, and refused a count over `{ … } UNION { GRAPH ?g … }` in a store without named graphs. Only an order can make a missing graph change which solutions a `LIMIT` keeps.
 
 **Tests.** `writes/asked_graphs.rs` combines 22 ways to ask for two graphs with 5 forms of the read and 6 places. It knows by construction that each of the 660 updates must be refused with a mistyped name, and must commit with the right one.
-The differential tests' model still accepts either outcome for a `GRAPH ?g` that their general generator has tangled with other patterns, and now also where a subquery's own `?g` has the name of a template's. To decide those, it would have to repeat this very analysis.
+The differential tests' model now evaluates the part that gives the names with the reference, and demands one outcome, wherever that part shares only `?g` with the rest. `so_they_do_if_their_graphs_names_are_computed_or_stored` draws such clauses, and fails with the last design.
+Where the part is tangled with others, the model still accepts either outcome, since it would have to repeat this very analysis. That was so for 11 of 2,064 updates of the general generator, and 102 of 2,000 of that test.

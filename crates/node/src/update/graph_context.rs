@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::ptr;
 
 use hexad_sparql::{operands, operands_mut};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use spargebra::algebra::{Expression, GraphPattern};
 use spargebra::term::{NamedNodePattern, Variable};
 
@@ -60,6 +60,7 @@ pub(super) struct Context<'a> {
     pub copies: Vec<Variable>,
     /// Whether the clause can have other solutions, and not just fewer, if the graph is missing.
     pub is_tested: bool,
+    /// Whether it is in a `UNION`, and in no `EXISTS`, `MINUS` or `OPTIONAL`.
     pub is_in_union: bool,
 }
 
@@ -88,6 +89,7 @@ impl<'a> Context<'a> {
             walk.found.extend(condition.map(|it| Found::Step(Step::Condition(tested_in(it, graph)))));
         }
         let Walk { mut context, found, .. } = walk;
+        context.is_in_union &= !found.iter().any(|it| matches!(it, Found::Inside));
         let reads =
             found.iter().filter_map(|it| if let Found::Read(it, at) = it { Some((*it, *at)) } else { None });
         let depth = reads.clone().find(|(it, _)| ptr::eq(*it, read)).map(|(_, depth)| depth);
@@ -104,6 +106,7 @@ impl<'a> Context<'a> {
     /// Finds what each step needs. A variable needs what the step does that binds it.
     fn weigh(&mut self, found: &[Found<'_>], is_harmless: bool) {
         let mut needs = Needs::default();
+        let given = given_variables(found);
         let mut optional = Vec::new();
         let mut is_read = false;
         for item in found {
@@ -151,7 +154,7 @@ impl<'a> Context<'a> {
                 }
                 // Two missing graphs must not hide each other.
                 Step::Join(GraphPattern::Graph { name: NamedNodePattern::Variable(other), .. })
-                    if is_read && is_given(other, found) =>
+                    if is_read && given.contains(other) =>
                 {
                     Need::Triples
                 }
@@ -265,13 +268,14 @@ fn most(needs: &Needs<'_>, variables: Vec<&Variable>) -> Need {
     variables.into_iter().filter_map(|it| needs.get(it).copied()).max().unwrap_or(Need::Nothing)
 }
 
-/// Whether anything but its own `GRAPH` binds the `variable`.
-fn is_given(variable: &Variable, found: &[Found<'_>]) -> bool {
-    found.iter().any(|it| match it {
-        Found::Step(Step::Join(it)) if graph_variable(it) == Some(variable) => false,
-        Found::Step(step) => step.binds().contains(&variable),
-        _ => false,
-    })
+/// The variables that anything but their own `GRAPH` binds.
+fn given_variables<'a>(found: &'a [Found<'_>]) -> FxHashSet<&'a Variable> {
+    let steps = found.iter().filter_map(|it| if let Found::Step(step) = it { Some(step) } else { None });
+    let variables = steps.flat_map(|step| {
+        let own = if let Step::Join(it) = step { graph_variable(it) } else { None };
+        step.binds().into_iter().filter(move |it| Some(*it) != own)
+    });
+    variables.collect()
 }
 
 enum Found<'a> {
@@ -350,7 +354,7 @@ impl<'a> Walk<'a> {
                 self.depth = depth;
                 match pattern {
                     P::Union { .. } => self.context.is_in_union = true,
-                    P::Slice { .. } => self.context.is_tested = true,
+                    P::OrderBy { .. } => self.context.is_tested = true,
                     P::Group { variables, aggregates, .. } => {
                         self.context.is_tested |= !variables.contains(self.context.variable);
                         self.found.extend(aggregates.iter().map(|(it, _)| Found::Aggregate(it)));

@@ -103,8 +103,7 @@ impl<'a> GraphVariables<'a> {
             reads.retain(|it| !ptr::eq(*it, read) && !group.iter().any(|other| ptr::eq(*it, *other)));
             context.steps = connected(&context.steps, vec![variable]);
             // `{ … } UNION { GRAPH ?g { … } }` looks in whatever graphs the store has, and asks for none.
-            let asks_for_none =
-                context.steps.is_empty() && context.is_in_union && !self.has_using && !context.is_tested;
+            let asks_for_none = context.steps.is_empty() && context.is_in_union && !self.has_using;
             if !asks_for_none && !contexts.contains(&context) {
                 contexts.push(context);
             }

@@ -11,6 +11,7 @@ use spargebra::term::{GraphNamePattern, NamedNodePattern};
 use spargebra::{GraphUpdateOperation as Operation, SparqlParser, Update};
 
 use super::Result;
+use super::asked_names::{Asked, asked_by};
 use super::forms::{changes, is_target};
 use crate::failed_transfer;
 
@@ -29,7 +30,7 @@ pub enum Doubt {
     VariableTarget,
     /// A clause reads a graph that the request writes to, but that `USING` leaves out. hexad refuses.
     LeftOutTarget,
-    /// Which graphs `GRAPH ?g` reads depends on parts of the clause that this model does not evaluate.
+    /// Which graphs `GRAPH ?g` reads depends on parts of the clause that are tangled with others, so that [`asked_by`] has no answer.
     VariableSource,
     /// Beside a missing source, a delete of a quad with a blank node removes nothing. hexad may take it for a loss.
     IdleBlankDelete,
@@ -67,6 +68,8 @@ pub struct Losses {
     lacks_source: bool,
     doubt: Option<Doubt>,
     second_rule_applies: bool,
+    /// An `INSERT` has looked its graphs up, and found no name.
+    is_unfed: bool,
 }
 
 impl Losses {
@@ -80,6 +83,7 @@ impl Losses {
             lacks_source: false,
             doubt: None,
             second_rule_applies: false,
+            is_unfed: false,
         }
     }
 
@@ -102,7 +106,7 @@ impl Losses {
                         self.lacks_source |= self.store.graph(&source).is_empty();
                     } else {
                         let written = delete.iter().map(|quad| &quad.graph_name).chain(filled.clone());
-                        self.read(pattern, using.as_ref(), &Vec::from_iter(written));
+                        self.read(pattern, using.as_ref(), &Vec::from_iter(written), !insert.is_empty());
                         self.second_rule_applies |= !insert.is_empty() && inserts.is_empty();
                     }
                     self.steps.extend(filled.cloned().map(Step::Refilled));
@@ -125,18 +129,26 @@ impl Losses {
     pub fn verdict(&self) -> Verdict {
         let removes_triple = self.old.iter().any(|quad| !self.store.contains(quad));
         let graphs: HashSet<_> = self.old.iter().map(|quad| quad.graph_name.into_owned()).collect();
+        let is_refilled = |graph: &GraphName| {
+            self.since_clear(graph).any(|it| matches!(it, Step::Refilled(to) if could_be(to, graph)))
+        };
+        let starves = self.is_unfed
+            && self
+                .old
+                .iter()
+                .any(|quad| !self.store.contains(quad) && is_refilled(&quad.graph_name.into_owned()));
         let shrinks = |graph: &GraphName| {
             self.kept.graph(graph).is_empty()
-                && self.since_clear(graph).any(|it| matches!(it, Step::Refilled(to) if could_be(to, graph)))
+                && is_refilled(graph)
                 && self.store.graph(graph).len() < self.old.graph(graph).len()
         };
-        if self.lacks_source && removes_triple {
+        if self.lacks_source && removes_triple || starves {
             Verdict::BreaksFirstRule
         } else if self.second_rule_applies && graphs.iter().any(shrinks) {
             Verdict::BreaksSecondRule
         } else if let Some(doubt) = self.doubt.filter(|_| removes_triple) {
             Verdict::Either(doubt)
-        } else if (self.lacks_source || self.doubt.is_some())
+        } else if (self.lacks_source || self.is_unfed || self.doubt.is_some())
             && self.blank_deletes.iter().any(|it| !self.store.contains(it))
         {
             Verdict::Either(Doubt::IdleBlankDelete)
@@ -150,7 +162,13 @@ impl Losses {
         self.steps.iter().rev().take_while(move |step| !clears(step))
     }
 
-    fn read(&mut self, pattern: &GraphPattern, using: Option<&QueryDataset>, written: &[&GraphNamePattern]) {
+    fn read(
+        &mut self,
+        pattern: &GraphPattern,
+        using: Option<&QueryDataset>,
+        written: &[&GraphNamePattern],
+        inserts: bool,
+    ) {
         let clause = Clause::of(pattern);
         self.second_rule_applies |= !clause.variables.is_empty();
         let using_named = using.and_then(|it| it.named.as_deref());
@@ -171,6 +189,12 @@ impl Losses {
             let is_free = count(&text, &variable.to_string()) == count(&text, &format!("GRAPH {variable}"));
             if is_free && (has_named_graph || using_named.is_some() || !text.contains("UNION")) {
                 self.lacks_source |= !has_named_graph;
+            } else if let Some(Asked { names, is_tested }) =
+                asked_by(variable, pattern, inserts, using, &self.store)
+            {
+                self.lacks_source |= names.is_empty() && is_tested;
+                self.is_unfed |= names.is_empty() && inserts;
+                named.extend(names);
             } else if !only_lists(variable, pattern) {
                 self.doubt = Some(Doubt::VariableSource);
             }

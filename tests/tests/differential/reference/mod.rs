@@ -5,6 +5,7 @@
 //! through a tie), and because each library departs from the specification somewhere. It notes when a query comes
 //! near such a [`Departure`]; everywhere else the libraries must agree with it, which is what checks it in turn.
 
+mod asked_names;
 mod decimals;
 mod durations;
 mod expressions;
