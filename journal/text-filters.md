@@ -32,3 +32,8 @@ Two ways remain, and neither was built. Scanning the word files' vocabulary for 
 ## A trap
 
 The first clues for the flag `i` used Unicode's case folding. XPath's variants differ: `ı` matches `I`. They now come from the table that the matcher uses. Where a variant is longer than its letter, as the Kelvin sign is, any term that has its last byte is kept.
+
+## Young runs
+
+Sifting sought every term in every run of the dictionary, also those that it had found. In a young run that is a binary search, since its blocks are full of gaps.
+After 2 million written triples that took 6% of the CPU of eight varied mixes, and a fifth of one. It was nearly all that the writes cost the queries. Found terms are now left out.

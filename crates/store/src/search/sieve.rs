@@ -52,7 +52,12 @@ impl Snapshot {
             ids[position].is_stored() && self.shard().contains(bucket_of_term_key(key))
         });
         let mut verdicts = Vec::new();
-        for run in &self.0.runs().dictionaries {
+        let mut is_found = vec![false; ids.len()];
+        for (older_runs, run) in self.0.runs().dictionaries.iter().enumerate() {
+            // Most are in the oldest run. A young one has gaps everywhere, so each key would take a search of a block.
+            if older_runs > 0 {
+                wanted.retain(|(_, position)| !is_found[*position]);
+            }
             for (piece, wanted) in run.deal(&wanted, |(key, _)| bucket_of_term_key(*key)) {
                 visit_terms(piece, wanted, |block, symbols, hits| {
                     verdicts.clear();
@@ -70,9 +75,11 @@ impl Snapshot {
                             *verdict |= previous.1;
                         }
                     }
-                    hits.iter()
-                        .zip(&verdicts)
-                        .for_each(|((index, _), verdict)| passed[wanted[*index].1] = *verdict);
+                    for ((index, _), verdict) in hits.iter().zip(&verdicts) {
+                        let position = wanted[*index].1;
+                        passed[position] = *verdict;
+                        is_found[position] = true;
+                    }
                     Ok(true)
                 })?;
             }

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use hexad_model::{Format, Id, ShardChanges, Term, TermParts};
+use hexad_model::{Format, Id, ShardChanges, Term, TermList, TermParts};
 use hexad_runtime::sim::{self, World};
 use hexad_runtime::{Env, Pool};
-use hexad_store::{Cache, Indexing, ShardStore};
-use hexad_text::Search;
+use hexad_store::{Cache, Indexing, ShardStore, Sieve};
+use hexad_text::{Clue, Search};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -133,5 +133,35 @@ fn word_files_are_built_once_the_format_allows_and_outlast_a_restart() {
         let (_, store) = start(&world, Format::V14);
         store.tidy_word_files(&mut Indexing::default()).unwrap();
         assert_eq!(store.unindexed_and_word_bytes(), built);
+    });
+}
+
+#[test]
+fn sifting_finds_the_terms_of_every_run_and_seeks_none_twice() {
+    sim::run(0, async |world| {
+        let (env, store) = start(&world, Format::V14);
+        let random = &mut StdRng::seed_from_u64(0);
+        let mut strings = Strings::default();
+        for _ in 0..3 {
+            strings.add(&store, random);
+            store.flush().unwrap();
+        }
+        drop(store);
+        let cache = Cache::new(&env.memory);
+        let snapshot = ShardStore::open(&env, "shard", WHOLE, &cache).unwrap().snapshot(3).unwrap();
+        let sift = |strings: &[(Id, Vec<String>)]| {
+            let ids = Vec::from_iter(strings.iter().map(|(id, _)| *id));
+            let clue = Clue::new("PSEUDO".chars().map(|letter| vec![letter])).unwrap();
+            let (passed, _) = snapshot.sift_terms(&ids, &mut [Sieve::new(clue)]).unwrap();
+            let has_clue = |(_, words): &(Id, Vec<String>)| words.iter().any(|it| it.starts_with("pseudo"));
+            assert_eq!(passed, Vec::from_iter(strings.iter().map(has_clue)));
+        };
+        let oldest = &strings.0[..strings.0.len() / 3];
+        let ids = Vec::from_iter(oldest.iter().map(|(id, _)| *id));
+        snapshot.terms_of(&ids, &mut TermList::default()).unwrap();
+        let misses = cache.misses();
+        sift(oldest);
+        assert_eq!(cache.misses(), misses, "it has read younger runs");
+        sift(&strings.0);
     });
 }
