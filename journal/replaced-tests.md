@@ -764,3 +764,4 @@ No second reader has checked these yet.
 
 - The endpoint of `the_single_request_for_blank_nodes_is_the_same_from_every_node` refuses the test for a cap on rows, which its single solution now brings about. Its assertions are the same.
 - The model of missing sources also accepts a refusal where a subquery's own `GRAPH ?g` has the name of a template's, which it used to excuse. `writes/asked_graphs.rs` decides that case. In return it evaluates the names of `?g` [where one part gives them](asked-graphs.md), and is strict there.
+- The checker's shelves are replaced by smaller ones with `PUT`. If that is refused as a cut release, the checker sends it again with `allow-loss=true`, under a key of its own. Its workload and checks are the same.

@@ -10,6 +10,8 @@
 
 **Why the count is no read of the commit.** All writers of one graph would then conflict. So a graph that grows between the count and the commit is replaced all the same, unlike with `--replace`.
 
+**Why only from format 18 on.** An earlier node refuses `allow-loss` on a `PUT`, so during a rolling upgrade no request would have suited both. The checker's shelves showed that, by reading: they shrink by `PUT`, and it also runs against earlier versions.
+
 **Cost.** A `PUT` to a graph that exists counts up to 1,000 of its triples, or a ninth more than the document has. That was not timed. A program that shrinks large graphs by `PUT` needs the flag.
 
 **What is left.** A cut of under a tenth passes, and so does a graph that a cut dataset lacks altogether after a `DROP ALL`. Nor is a graph checked that the token may not read, or an update of over 4,096 graphs.

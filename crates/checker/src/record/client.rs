@@ -116,9 +116,22 @@ impl<'a> Client<'a> {
             ),
             Change::Job { .. } => unreachable!("the main job sends its own writes"),
         };
-        let request = if keyed { request.with("Idempotency-Key", key) } else { request };
+        let send = |request: Request, key: String| {
+            let request = if keyed { request.with("Idempotency-Key", key) } else { request };
+            self.send(to, &request, timeout).and_then(|response| commit(&response))
+        };
         let start_us = self.recorder.now_us();
-        let reply = self.send(to, &request, timeout).and_then(|response| commit(&response));
+        let mut reply = send(request, key.clone());
+        // A shelf is meant to shrink. The flag is sent only on demand, since earlier versions refuse it.
+        if let (Change::Shelve { shelf, version }, Err(Failure::Status { code: 400, body })) =
+            (change, &reply)
+            && shelf.deed(version) == Deed::Put
+            && ["may be cut short", "was refused when it was first sent"].iter().any(|it| body.contains(it))
+        {
+            let mut request = Request::shelve(shelf, version);
+            request.path += "&allow-loss=true";
+            reply = send(request, key + "-shrinks");
+        }
         self.recorder.add(&Event::Write(Write {
             call: self.call(to, start_us),
             change,
