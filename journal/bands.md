@@ -94,6 +94,8 @@ The bands lie end to end, each as wide as its namespace's [weight](../crates/loa
 
 The indexes did not grow (89 MiB against 92.5), although we had expected three more bits for each id.
 
+Bands now [end where shards end](a-band-that-fills.md), where they can.
+
 ## Traffic
 
 A sample says nothing of what is asked, so `--weight NAMESPACE=FACTOR` takes that from the operator. This is the median node's CPU in each band over the mean of all, without weights:

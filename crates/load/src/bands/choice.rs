@@ -2,6 +2,9 @@
 //!
 //! The bands lie end to end, each as wide as its share of their size, so every bucket gets an equal load. Whatever is
 //! left to hashing adds evenly to that. So wherever the sample says too little, a namespace gets no band.
+//!
+//! A hop of many rows calls every shard that has any of its band. A shard with a sliver of a second band would so get the
+//! calls of both, and be the first to fill. Bands therefore end where shards do, if that changes their widths little.
 
 use hexad_model::{BUCKETS, Band, Bands, Bucket, Error, Result};
 
@@ -20,12 +23,15 @@ const COVERED_SHARE_MIN: f64 = 0.8;
 const WIDTH_MIN: f64 = 128.0;
 /// The other bands are narrowed by at most this share for the sake of small ones.
 const SPARE_SHARE_MAX: f64 = 0.1;
+/// A band is narrowed by at most this share so that it ends with a shard. Its disks are then that much fuller.
+const TRIMMED_SHARE_MAX: f64 = 0.08;
 /// Every literal begins with one of these. They share one band, since an answer mixes them.
 pub(super) const LITERAL_PREFIXES: [&str; 3] = ["\"", "@", "^"];
 
-/// The size of each prefix in `factors` is multiplied by its factor.
+/// The size of each prefix in `factors` is multiplied by its factor. Where they can, the bands end at some of `ends`.
 pub(super) fn choose(
     sample: &Sample,
+    ends: &[Bucket],
     has_literal_band: bool,
     factors: &[(String, f64)],
 ) -> Result<Vec<Band>> {
@@ -51,12 +57,12 @@ pub(super) fn choose(
         ));
     }
     if !has_literal_band || sample.literals.terms < TERMS_MIN {
-        return Ok(lay_out(&weigh(&chosen, factors)?));
+        return Ok(align(lay_out(&weigh(&chosen, factors)?), ends));
     }
     // The first shards, by which a loader judges the store's size, stay with the largest namespace.
     chosen.insert(1, (LITERAL_PREFIXES[0], sample.literals));
     chosen[1..].sort_by(|a, b| b.1.size().total_cmp(&a.1.size()));
-    let mut list = lay_out(&weigh(&chosen, factors)?);
+    let mut list = align(lay_out(&weigh(&chosen, factors)?), ends);
     let shared = list.iter().find(|band| band.prefix == LITERAL_PREFIXES[0]).expect("it was added").clone();
     list.extend(LITERAL_PREFIXES[1..].iter().map(|&prefix| Band::new(prefix, shared.start, shared.width)));
     Ok(list)
@@ -95,6 +101,26 @@ fn lay_out(namespaces: &[(&str, f64)]) -> Vec<Band> {
             let band = |&(prefix, _): &(&str, f64)| Band::new(prefix, first, width);
             list.extend(namespaces[waiting..=index].iter().map(band));
             (start, waiting) = (end, index + 1);
+        }
+    }
+    list
+}
+
+/// Moves each border between the bands of `list`, which lie end to end, to the nearest of `ends` that suits both sides.
+fn align(mut list: Vec<Band>, ends: &[Bucket]) -> Vec<Band> {
+    let least_width = |band: &Band| (f64::from(band.width) * (1.0 - TRIMMED_SHARE_MAX)).ceil() as Bucket;
+    let ranges = Vec::from_iter(list.chunk_by(|a, b| a.start == b.start).map(|bands| bands[0].clone()));
+    let mut borders = vec![0];
+    for (index, [before, after]) in ranges.array_windows().enumerate() {
+        let bearable = borders[index] + least_width(before)..=after.start + after.width - least_width(after);
+        let near = ends.iter().copied().filter(|end| bearable.contains(end));
+        borders.push(near.min_by_key(|end| end.abs_diff(after.start)).unwrap_or(after.start));
+    }
+    borders.push(BUCKETS as Bucket);
+    for (bands, &[start, end]) in list.chunk_by_mut(|a, b| a.start == b.start).zip(borders.array_windows()) {
+        for band in bands {
+            band.start = start;
+            band.width = end - start;
         }
     }
     list
@@ -143,7 +169,7 @@ mod tests {
     }
 
     fn bands_for(namespaces: &[(String, u32)]) -> Vec<Band> {
-        let list = choose(&sample_of(namespaces), false, &[]).unwrap();
+        let list = choose(&sample_of(namespaces), &[], false, &[]).unwrap();
         Bands::new(list.clone(), 1).unwrap();
         list
     }
@@ -166,9 +192,48 @@ mod tests {
     #[test]
     fn a_weight_widens_its_band_and_must_name_one() {
         let sample = sample_of(&["http://a/", "http://b/"].map(|name| (name.to_owned(), 1000)));
-        let list = choose(&sample, false, &[("<http://b/".into(), 3.0)]).unwrap();
+        let list = choose(&sample, &[], false, &[("<http://b/".into(), 3.0)]).unwrap();
         assert_eq!(Vec::from_iter(list.iter().map(|band| band.width)), [1024, 3072]);
-        assert!(choose(&sample, false, &[("<http://c/".into(), 3.0)]).is_err());
+        assert!(choose(&sample, &[], false, &[("<http://c/".into(), 3.0)]).is_err());
+    }
+
+    fn ends_of_shards(count: usize) -> Vec<Bucket> {
+        Vec::from_iter((1..=count).map(|index| (index * BUCKETS / count) as Bucket))
+    }
+
+    #[test]
+    fn bands_end_where_shards_do_unless_one_would_be_much_narrower() {
+        let sizes = [("http://a/", 2020), ("http://b/", 1060), ("http://c/", 700), ("http://d/", 316)];
+        let sample = sample_of(&sizes.map(|(name, count)| (name.to_owned(), count)));
+        let starts = |shards| {
+            let list = choose(&sample, &ends_of_shards(shards), false, &[]).unwrap();
+            Vec::from_iter(list.iter().map(|band| band.start))
+        };
+        assert_eq!(starts(1), [0, 2020, 3080, 3780]);
+        assert_eq!(starts(4), [0, 2048, 3072, 3780]);
+        assert_eq!(starts(32), [0, 2048, 3072, 3780]);
+        assert_eq!(starts(64), [0, 2048, 3072, 3776]);
+    }
+
+    proptest::proptest! {
+        #[test]
+        fn aligned_bands_cover_the_ring_and_keep_most_of_their_width(
+            sizes in proptest::collection::vec(1.0..1000.0, 2..40),
+            shards in 1..400_usize,
+        ) {
+            let before = lay_out(&Vec::from_iter(sizes.into_iter().map(|size| ("<", size))));
+            let after = align(before.clone(), &ends_of_shards(shards));
+            for (old, new) in before.iter().zip(&after) {
+                assert!(f64::from(new.width) >= 0.92 * f64::from(old.width), "{old:?} became {new:?}");
+            }
+            for set in [&before, &after] {
+                let ends = Vec::from_iter(set.iter().map(|band| band.start + band.width));
+                assert_eq!(&align(before.clone(), &ends), set);
+            }
+            let mut ranges = after.chunk_by(|a, b| a.start == b.start).map(|bands| &bands[0]);
+            let end = ranges.try_fold(0, |end, band| (band.start == end).then_some(end + band.width));
+            assert_eq!(end, Some(BUCKETS as Bucket));
+        }
     }
 
     #[test]

@@ -8,7 +8,7 @@ mod sample;
 use std::path::PathBuf;
 
 use hexad_log::LoadOutcome;
-use hexad_model::{BUCKETS, Band, Error, Result};
+use hexad_model::{BUCKETS, Band, Bucket, Error, Layout, Result};
 use hexad_node::load::{ReadCommit, SetBands};
 use indicatif::ProgressBar;
 use oxrdfio::RdfFormat;
@@ -72,13 +72,15 @@ pub async fn bands(connection: Connection, args: BandsArgs) -> Result<()> {
     let weighs_literals = args.weight.iter().any(|(prefix, _)| prefix == choice::LITERAL_PREFIXES[0]);
     let has_literal_band = !args.hash_literals && (args.band_literals || weighs_literals);
     interruptibly(Cluster::connect(connection).await?, move |cluster| {
-        let list = choice::choose(&read_sample(cluster, &args, &settings)?, has_literal_band, &args.weight)?;
+        let sample = read_sample(cluster, &args, &settings)?;
+        let layout = cluster.layout();
+        let list = choice::choose(&sample, &wanted_ends(&layout), has_literal_band, &args.weight)?;
         if !args.dry_run {
             cluster.stop.check_signals()?;
             cluster.ask_anyone(&SetBands(list.clone()))?;
         }
         if !args.quiet {
-            print(&list, cluster.layout().placement.shards().len());
+            print(&list, layout.placement.shards().len());
             println!("Other terms are hashed over all shards.");
             println!(
                 "{}",
@@ -88,6 +90,14 @@ pub async fn bands(connection: Connection, args: BandsArgs) -> Result<()> {
         Ok(())
     })
     .await?
+}
+
+/// Where bands should end: with the shards. Once it has bands, with those, so that the command can be repeated after a split.
+fn wanted_ends(layout: &Layout) -> Vec<Bucket> {
+    match layout.bands.list() {
+        [] => Vec::from_iter(layout.placement.shards().iter().map(|shard| shard.id.end)),
+        bands => Vec::from_iter(bands.iter().map(|band| band.start + band.width)),
+    }
 }
 
 fn read_sample(cluster: &Cluster, args: &BandsArgs, settings: &Settings) -> Result<Sample> {
