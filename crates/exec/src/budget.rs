@@ -74,8 +74,6 @@ pub struct Limits {
     pub batch_rows: usize,
     /// Makes at random the choices that must not change an answer.
     pub scramble_plans: bool,
-    /// Whether a stage of up to some megabytes may pass through the entry node, in place of the heads of cells.
-    pub carry_wide_stages: bool,
     /// For all queries on the node together.
     pub spill_bytes: u64,
     /// How many long tasks may compute at once.
@@ -519,14 +517,8 @@ mod tests {
 
     fn budget(env: &Env) -> Arc<Budget> {
         let (operator_bytes, batch_rows) = (usize::MAX, 1);
-        let limits = Limits {
-            operator_bytes,
-            batch_rows,
-            scramble_plans: false,
-            carry_wide_stages: false,
-            spill_bytes: QUOTA,
-            long_tasks: 1,
-        };
+        let limits =
+            Limits { operator_bytes, batch_rows, scramble_plans: false, spill_bytes: QUOTA, long_tasks: 1 };
         Budget::new(env, limits).unwrap()
     }
 

@@ -50,10 +50,6 @@ pub struct Settings {
     // journal/conformance.md.
     /// For tests: plans from random statistics and thresholds, so that small graphs meet the plans of large ones.
     pub scramble_plans: bool,
-    /// Lets stages of up to 4 MiB pass through the entry node, so that their tasks can be repeated. On simulated machines that stall,
-    /// that makes chains 12 to 30% quicker. It is off because the scenario `hops` limits what may reach that node, and 39 real machines
-    /// showed no gain. Turn it on where many machines stall and their links have room: see journal/waves.md.
-    pub carry_wide_stages: bool,
     // Off by default. It lets the simulation and the fuzzer reach large updates with a few triples. It is off because a load
     // takes ten times as long as a small write. Turn it on only in tests. See journal/large-updates.md.
     /// For tests: an update of more quads than this is committed as a load, however well it fits in the log.
@@ -119,7 +115,6 @@ impl Default for Settings {
             operator_bytes_max: 1 << 30,
             batch_rows_max: 64 << 10,
             scramble_plans: false,
-            carry_wide_stages: false,
             logged_quads_max: None,
             spill_bytes_max: 4 << 30,
             hub_entries_min: None,

@@ -10,6 +10,9 @@ use hexad_scheduler::Peers;
 use tokio::time::{Instant, sleep};
 
 const NODES: NodeId = 42;
+/// The first are few enough to send each other rows, and the second are not.
+const NARROW_SHARDS: usize = 14;
+const WIDE_SHARDS: usize = 28;
 const ENTRY: NodeId = 40;
 /// So many that rows wait at relays, whatever the order of the joins.
 const SUBJECTS: usize = 4_000;
@@ -17,17 +20,19 @@ const PING_TIME_MAX: Duration = Duration::from_millis(10);
 const DEGREE: usize = 2;
 const PATHS: usize = SUBJECTS * DEGREE.pow(3);
 
-async fn loaded(world: &World) -> TestCluster {
-    loaded_with(world, TestConfig::new(NODES)).await
+fn at_both_widths(seed: u64, test: impl AsyncFn(World, usize)) {
+    for shards in [NARROW_SHARDS, WIDE_SHARDS] {
+        println!("{shards} shards");
+        sim::run(seed, async |world| test(world, shards).await);
+    }
 }
 
-fn carrying(mut config: TestConfig) -> TestConfig {
-    config.settings.carry_wide_stages = true;
-    config
+async fn start(world: &World, shards: usize) -> TestCluster {
+    TestCluster::start_with(world, TestConfig { shards: Some(shards), ..TestConfig::new(NODES) }).await
 }
 
-async fn loaded_with(world: &World, config: TestConfig) -> TestCluster {
-    let (cluster, mut triples) = (TestCluster::start_with(world, config).await, Vec::new());
+async fn loaded(world: &World, shards: usize) -> TestCluster {
+    let (cluster, mut triples) = (start(world, shards).await, Vec::new());
     for from in 0..SUBJECTS {
         let edge = |step| [format!("<x:{from}"), "<x:p".into(), format!("<x:{}", (from + step) % SUBJECTS)];
         triples.extend((1..=DEGREE).map(edge));
@@ -56,7 +61,7 @@ async fn forgive(node: &Node, id: NodeId) {
 #[test]
 fn the_entry_node_learns_which_member_is_frozen() {
     sim::run(1, async |world| {
-        let cluster = loaded(&world).await;
+        let cluster = loaded(&world, NARROW_SHARDS).await;
         let entry = cluster.node(ENTRY);
         for victim in members(&cluster) {
             let failed_before = entry.failed_attempts();
@@ -88,8 +93,8 @@ fn the_entry_node_learns_which_member_is_frozen() {
 
 #[test]
 fn a_member_that_restarts_in_mid_query_loses_no_rows() {
-    sim::run(2, async |world| {
-        let cluster = loaded(&world).await;
+    at_both_widths(2, async |world, shards| {
+        let cluster = loaded(&world, shards).await;
         let entry = cluster.node(ENTRY);
         assert_eq!(paths(&entry).await, PATHS);
         let began = Instant::now();
@@ -112,8 +117,8 @@ fn a_member_that_restarts_in_mid_query_loses_no_rows() {
 
 #[test]
 fn a_query_that_waited_for_an_election_does_not_also_wait_for_the_old_leader() {
-    sim::run(3, async |world| {
-        let cluster = loaded(&world).await;
+    at_both_widths(3, async |world, shards| {
+        let cluster = loaded(&world, shards).await;
         let leader = cluster.leader().unwrap();
         let zone = |id| cluster.config.member(id).zone;
         let entry = cluster.node((1..=NODES).rfind(|&id| zone(id) == zone(leader)).unwrap());
@@ -126,8 +131,8 @@ fn a_query_that_waited_for_an_election_does_not_also_wait_for_the_old_leader() {
 /// One of `?b` has far more edges than the planner expects of any, so its task sends them to relays while the others return theirs.
 #[test]
 fn rows_that_came_back_are_joined_by_those_that_waited_at_a_relay() {
-    sim::run(4, async |world| {
-        let cluster = TestCluster::start_with(&world, carrying(TestConfig::new(NODES))).await;
+    at_both_widths(4, async |world, shards| {
+        let cluster = start(&world, shards).await;
         let triple =
             |s: String, p: &str, o: String| [format!("<x:{s}"), format!("<x:{p}"), format!("<x:{o}")];
         let (starts, usual, most) = (100, 30, 6_000);
@@ -146,34 +151,21 @@ fn rows_that_came_back_are_joined_by_those_that_waited_at_a_relay() {
 }
 
 #[test]
-fn with_room_at_the_entry_node_a_frozen_member_costs_a_wide_chain_no_restart_and_little_time() {
-    const ONE_WAY: Duration = Duration::from_millis(4);
+fn a_large_stage_on_few_shards_takes_one_round_trip() {
+    const ONE_WAY: Duration = Duration::from_millis(10);
+    const STAGES: u32 = 3;
     sim::run(5, async |world| {
-        let cluster =
-            loaded_with(&world, carrying(TestConfig { memory_bytes: 3 << 30, ..TestConfig::new(NODES) }))
-                .await;
-        let entry = cluster.node(ENTRY);
-        let timed = async || {
-            let began = Instant::now();
-            let count = "{ SELECT (COUNT(*) AS ?n) { ?a <x:p> ?b . ?b <x:p> ?c . ?c <x:p> ?d } }";
-            assert_eq!(count_rows(&entry, &format!("{count} FILTER(?n = {PATHS})")).await, 1);
-            began.elapsed()
-        };
+        let cluster = loaded(&world, NARROW_SHARDS).await;
+        let (entry, mut took) = (cluster.node(ENTRY), Duration::MAX);
+        let count = "{ SELECT (COUNT(*) AS ?n) { ?a <x:p> ?b . ?b <x:p> ?c . ?c <x:p> ?d . ?d <x:p> ?e } }";
+        let pattern = format!("{count} FILTER(?n = {})", PATHS * DEGREE);
         world.fix_delay(ONE_WAY);
+        // The first ones open the connections.
         for _ in 0..5 {
-            timed().await;
+            let began = Instant::now();
+            assert_eq!(count_rows(&entry, &pattern).await, 1);
+            took = began.elapsed();
         }
-        let calm = timed().await;
-        for (victim, quarters) in members(&cluster).zip((0..4).cycle()) {
-            let freeze = async {
-                sleep(calm * quarters / 4).await;
-                world.pause(victim);
-            };
-            let took = tokio::join!(timed(), freeze).0;
-            assert!(took < calm + 3 * 2 * ONE_WAY, "{took:?}, and {calm:?} when calm");
-            assert_eq!(entry.failed_attempts(), 0);
-            world.resume(victim);
-            forgive(&entry, victim).await;
-        }
+        assert_eq!(took.div_duration_f64(2 * ONE_WAY) as u32, STAGES);
     });
 }

@@ -35,7 +35,6 @@ async fn loaded(world: &World) -> TestCluster {
     let mut config = TestConfig::new(NODES);
     config.memory_bytes = 3 << 30;
     config.settings = hexad_node::Settings {
-        carry_wide_stages: true,
         hub_entries_min: Some(3_000),
         founding_delay: Duration::ZERO,
         ..Default::default()

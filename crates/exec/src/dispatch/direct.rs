@@ -3,48 +3,43 @@
 //! Nothing then stays on those nodes, so they need no word of the query's end. The entry node's own tasks are a function
 //! call. Only an estimate says that the stage will give few rows. A task that finds many sends them on as a head would,
 //! so a wrong estimate never pours rows into the entry node, and no work is done twice.
+//!
+//! So do the tasks of a *narrow* stage, which are called directly however many rows they have. With bands most stages are narrow.
 
 use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hexad_model::Result;
-use hexad_runtime::Pool;
 
 use super::relayed::HELD_BYTES_MAX;
 use super::stages::{Tally, Work};
 use super::{Anchor, Dispatcher, can_share_call};
-use crate::budget::Grant;
-use crate::physical::{self, Route, ShardIndex};
+use crate::physical::{self, ShardIndex};
 use crate::protocol::{Call, Output, Report};
 use crate::worker::{Context, hand_out};
 
-/// The most that the tasks may take along, and that they may be expected to give.
+/// The most that many tasks may take along, and that they may be expected to give. Few tasks return no more of a larger output.
 const ROWS_BYTES_MAX: f64 = 65_536.0;
 /// Each task may return its equal part of this, so that some skew or a low estimate still needs no exchange.
 const RETURNED_BYTES_MAX: f64 = 4.0 * ROWS_BYTES_MAX;
-/// Rows that wait at a shuffle relay pin the next stage to it, and heads take a second trip. So where there are any, an entry
-/// node with `carry_wide_stages` makes room for so many times the rows that it expects, up to so many bytes and one part in so many of its memory for queries.
-const ROOM_TIMES: f64 = 16.0;
-const ROOM_BYTES_MAX: usize = 8 << 20;
-const ROOM_PARTS: usize = 128;
 /// All tasks start at once, and may meet on the smallest node. These bound them, and all their copies of the query's text.
 pub(super) const TASKS_MAX: usize = 256;
 const COPIED_BYTES_MAX: usize = 1 << 20;
 
-/// How much the tasks may return between them, or `None` if the stage does not suit direct calls. If that is much, `room` holds
-/// it.
-pub(super) fn make_room(
+/// How much the tasks may return between them, or `None` if the stage does not suit direct calls.
+pub(super) fn returned_bytes_max(
     context: &Context,
     work: &Work,
     output: &Output,
     expected_bytes: f64,
-    room: &mut Grant,
 ) -> Option<f64> {
     let Work { pipelines, tasks, inputs, .. } = work;
+    // A head would save so few tasks hardly a message, and all their rows would queue at it.
+    let is_narrow = context.header.cells.have_heads() && context.are_few_shards(tasks.len());
     if tasks.len() > TASKS_MAX
         || context.header.takes_turns
-        || !inputs.iter().all(|input| input.suits_direct_calls())
+        || !inputs.iter().all(|input| input.held.is_empty() && (is_narrow || input.has_few_rows_on_shards()))
     {
         return None;
     }
@@ -62,21 +57,13 @@ pub(super) fn make_room(
     }
     // The last rows come here by any way, so their size is no reason to take a longer one.
     let passing_bytes = if output.is_for_entry() { 0.0 } else { expected_bytes };
-    let (bytes, worker) = (passing_bytes.max(carried_bytes as f64), &context.worker);
-    // With scrambled plans, half of all attempts run as if the setting were on. The nonce's low bits choose shards.
-    let is_drawn = worker.budget.limits.scramble_plans && context.header.id.nonce > u64::MAX / 2;
-    let may_carry = (worker.budget.limits.carry_wide_stages || is_drawn) && context.header.cells.have_heads();
-    if may_carry && ROOM_TIMES * bytes > worker.tuned(RETURNED_BYTES_MAX) {
-        let most = ROOM_BYTES_MAX.min(worker.env.memory.limit(Pool::Query) / ROOM_PARTS) as f64;
-        let copies = if let Route::To(shards) = &output.route { shards.len() as f64 } else { 1.0 };
-        let returned_bytes = (ROOM_TIMES * passing_bytes).min(most / copies).max(RETURNED_BYTES_MAX);
-        if 2.0 * bytes.max(passing_bytes * copies) <= worker.tuned(most).min(most)
-            && room.try_reserve_spillable(returned_bytes as usize)
-        {
-            return Some(returned_bytes);
-        }
+    let rows_bytes_max = context.worker.tuned(ROWS_BYTES_MAX).min(RETURNED_BYTES_MAX);
+    if is_narrow {
+        let returned_bytes_max =
+            if passing_bytes > rows_bytes_max { ROWS_BYTES_MAX } else { RETURNED_BYTES_MAX };
+        return (carried_bytes as f64 <= RETURNED_BYTES_MAX).then_some(returned_bytes_max);
     }
-    (bytes <= worker.tuned(ROWS_BYTES_MAX).min(RETURNED_BYTES_MAX)).then_some(RETURNED_BYTES_MAX)
+    (passing_bytes.max(carried_bytes as f64) <= rows_bytes_max).then_some(RETURNED_BYTES_MAX)
 }
 
 impl Dispatcher<'_> {

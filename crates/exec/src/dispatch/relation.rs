@@ -134,9 +134,9 @@ impl Relation {
         rows
     }
 
-    /// Whether its readers need no head to give them their rows, and have few besides.
-    pub(super) fn suits_direct_calls(&self) -> bool {
-        self.held.is_empty() && (self.rows <= FEW_ROWS_MAX || self.parts.values().all(Vec::is_empty))
+    /// Whether it is short, or has no rows that were sent to the shards themselves.
+    pub(super) fn has_few_rows_on_shards(&self) -> bool {
+        self.rows <= FEW_ROWS_MAX || self.parts.values().all(Vec::is_empty)
     }
 }
 

@@ -4,7 +4,7 @@
 //!
 //! | | suits | who calls a shard | where the rows wait |
 //! | --- | --- | --- | --- |
-//! | [`direct`] | few nodes, and rows for which the entry node has room | the entry node | at the entry node |
+//! | [`direct`] | few tasks, or few rows on some dozens of nodes | the entry node | at the entry node if they are few, and otherwise as below |
 //! | [`relayed`](super::relayed) | anything | the head of its cell | at the shards and shuffle relays, unless they are few |
 //!
 //! Either way reads what the other has made, so the choice is made anew for each stage. A query that turns out to be
@@ -103,8 +103,7 @@ impl Dispatcher<'_> {
             // Heads pass the text on without a reservation.
             text_columns: if tasks <= direct::TASKS_MAX { stage.text_columns.to_vec() } else { Vec::new() },
         };
-        let mut room = context.grant();
-        let returned_bytes_max = direct::make_room(context, &work, &output, stage.expected_bytes, &mut room);
+        let returned_bytes_max = direct::returned_bytes_max(context, &work, &output, stage.expected_bytes);
         let was_direct = returned_bytes_max.is_some();
         let anchor = match self.anchor {
             Some(anchor) if anchor.prepare(context, &mut work, was_direct).await? => Some(anchor),
@@ -126,7 +125,6 @@ impl Dispatcher<'_> {
         let kept_bytes: usize = tally.kept.values().map(|rows| rows.size_bytes()).sum();
         let carried_bytes = returned.delivered_bytes() + kept_bytes;
         let (has_copies, returned) = (returned.copy_to.len() > 1, returned.into_rows());
-        drop(room);
         grant.reserve_required(returned.size_bytes() + kept_bytes, "keeping rows between stages")?;
         let Tally { parts, held, kept, rows, hub_rows, senders, usage, .. } = tally;
         let relation = (!parts.is_empty()).then(|| {

@@ -20,7 +20,6 @@ const LIMITS: Limits = Limits {
     operator_bytes: 1 << 20,
     batch_rows: 1_024,
     scramble_plans: false,
-    carry_wide_stages: false,
     spill_bytes: 0,
     long_tasks: 1,
 };

@@ -28,6 +28,9 @@ const TASK_BYTES: usize = 16 << 10;
 const STAGE_PARTS: usize = 4;
 /// One node calls up to this many others itself. Heads would save it no message in all, and add a round trip.
 const DIRECT_NODES_MAX: f64 = 48.0;
+/// So many shards exchange rows as those of a small cluster do, each with each. That takes more messages than heads and shuffle
+/// relays would, but half the round trips, and no node has to pass all the rows (journal/waves.md).
+const FEW_SHARDS_MAX: f64 = 16.0;
 
 /// A permit for each further call that the tasks of a node may have under way.
 pub(super) fn allowance(memory: &Memory) -> Semaphore {
@@ -58,6 +61,11 @@ impl Context {
         let nodes_max = self.worker.tuned(DIRECT_NODES_MAX) as usize;
         shards.len() <= nodes_max
             || shards.map(|shard| self.header.node(shard)).collect::<FxHashSet<_>>().len() <= nodes_max
+    }
+
+    /// Whether so many senders of rows need no head, or so many receivers no shuffle relay.
+    pub fn are_few_shards(&self, shards: usize) -> bool {
+        shards as f64 <= self.worker.tuned(FEW_SHARDS_MAX).min(FEW_SHARDS_MAX)
     }
 
     /// How many of these `calls`, which start tasks, may be under way.

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::future::BoxFuture;
 use hexad_model::{BUCKETS, Bucket, Commit, Error, Hubs, Id, Layout, NodeId, Result, ShardId, TermRef};
 use hexad_plan::Var;
-use hexad_runtime::{Message, stack};
+use hexad_runtime::stack;
 use hexad_scheduler::Job;
 use hexad_store::Snapshot;
 use parking_lot::{Mutex, RwLock};
@@ -18,7 +18,7 @@ use super::{AttemptState, Worker};
 use crate::dispatch::{Callee, Request, Wave};
 use crate::operator::{Copies, Federation, GraphState, Scope, Site, Terms, Verdicts, Workspace};
 use crate::physical::{RelationId, ShardIndex, Test};
-use crate::protocol::{Header, Input, Target, Transfer, Usage};
+use crate::protocol::{Header, Input, Push, Target, Transfer, Usage};
 use crate::rows::{Batch, Buffer};
 
 /// Finds the shard of an id without a search.
@@ -307,11 +307,25 @@ impl Context {
         }
     }
 
-    /// Sends a message one way. If the queues are full it waits, so that rows slow their sender and are not lost.
-    pub async fn send<M: Message>(&self, shard: ShardIndex, message: M) -> Result<()> {
-        let node = self.header.node(shard);
-        self.measure(node, &message);
-        self.worker.watching(self.header.id, node, self.worker.env.net.send_when_room(node, message)).await
+    /// Sends a batch one way. If the queues are full it waits, so that rows slow their sender and are not lost.
+    pub async fn send(&self, push: Push) -> Result<()> {
+        let (worker, node) = (self.worker.clone(), self.header.node(push.to));
+        self.measure(node, &push);
+        // In a large cluster dials are common, above all for a stand-in. A task that waited for one would be taken for slow.
+        let mut grant = self.grant();
+        let is_left_to_dial = self.header.cells.have_heads()
+            && !worker.env.net.reaches_at_once(node)
+            && grant.try_reserve_spillable(push.batch.size_bytes());
+        let sending = async move {
+            let _grant = grant;
+            worker.watching(push.attempt, node, worker.env.net.send_when_room(node, push)).await
+        };
+        if !is_left_to_dial {
+            return sending.await;
+        }
+        // If that fails, the receiver misses the batch, as it does when a connection breaks.
+        self.worker.env.tasks.spawn(sending).detach();
+        Ok(())
     }
 
     pub(super) fn measure(&self, to: NodeId, message: &impl Serialize) {

@@ -189,7 +189,6 @@ mod tests {
                 operator_bytes: 0,
                 batch_rows: 1,
                 scramble_plans: false,
-                carry_wide_stages: false,
                 spill_bytes: 0,
                 long_tasks: 1,
             };

@@ -5,6 +5,7 @@
 //!
 //! ```text
 //! fat       task ───────────────────(a head, at once)───────────────────────────► shard
+//! narrow    task or head ───────────(to each of a few)──────────────────────────► shard
 //! thin      task ─report─► head ──────────────────────────► shuffle relay ─next task─► shard
 //! very few  task ─report─► head ─report─► coordinator ────► head   ─next task─► shard
 //! direct    task ─report──────────────────► coordinator ───────────next task─► shard
@@ -13,7 +14,7 @@
 //! Whoever fills its share of memory sends all that it has to the shards, and waits to hear that it is stored.
 //! That is all the flow control there is: a receiver always takes a batch, and spills it if it must. Batches for
 //! one cell go together even then, or a single query would connect every pair of nodes. The last batches go one
-//! way, if each is for another cell.
+//! way, if they are few or each is for another cell.
 
 use std::collections::BTreeMap;
 
@@ -113,9 +114,10 @@ impl<'a> Exchange<'a> {
             let (is_for_others, cell_bytes) = &mut cells[usize::from(shuffle_relay)];
             (*is_for_others, *cell_bytes) = (*is_for_others || shard != shuffle_relay, *cell_bytes + bytes);
         }
+        let are_many = !self.context.are_few_shards(receivers().count());
         let is_held = |shard| {
             let (is_for_others, bytes) = cells[usize::from(header.cells.shuffle_relay(shard))];
-            is_for_others && bytes <= self.output.shuffle_relay_bytes_max
+            are_many && is_for_others && bytes <= self.output.shuffle_relay_bytes_max
         };
         for (to, rows) in
             addressed.cut(|shard| if is_held(shard) { header.cells.shuffle_relay(shard) } else { shard })
@@ -127,12 +129,15 @@ impl<'a> Exchange<'a> {
 
     async fn finish(mut self) -> Result<Report> {
         let cells = self.outgoing.iter().map(|push| self.context.header.cells.shuffle_relay(push.to));
-        if self.outgoing.len() > 1 && cells.collect::<FxHashSet<_>>().len() < self.outgoing.len() {
+        if self.outgoing.len() > 1
+            && !self.context.are_few_shards(self.outgoing.len())
+            && cells.collect::<FxHashSet<_>>().len() < self.outgoing.len()
+        {
             self.flush().await?;
         }
         let Self { context, sent, outgoing, pending, .. } = self;
         for push in outgoing {
-            Box::pin(context.send(push.to, push)).await?;
+            Box::pin(context.send(push)).await?;
         }
         self.report.sent.extend(sent.into_iter().map(|((relation, to), batches)| Sent {
             relation,

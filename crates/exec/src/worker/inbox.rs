@@ -253,7 +253,6 @@ fn an_inbox_gives_only_the_batches_of_the_tasks_that_were_reported() {
                 operator_bytes,
                 batch_rows: 1,
                 scramble_plans: false,
-                carry_wide_stages: false,
                 spill_bytes: 1 << 20,
                 long_tasks: 1,
             };

@@ -265,7 +265,6 @@ mod tests {
                 operator_bytes: 64 << 10,
                 batch_rows: 1,
                 scramble_plans: false,
-                carry_wide_stages: false,
                 spill_bytes: 1 << 30,
                 long_tasks: 1,
             };

@@ -150,7 +150,6 @@ impl Queries {
             operator_bytes: settings.operator_bytes_max,
             batch_rows: settings.batch_rows_max,
             scramble_plans: settings.scramble_plans,
-            carry_wide_stages: settings.carry_wide_stages,
             spill_bytes: settings.spill_bytes_max,
             long_tasks: env.cpu.cores().max(2),
         };
