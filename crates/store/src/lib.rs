@@ -64,7 +64,8 @@ pub use compaction::{IsUpper, MergeChoice, Separation};
 pub use copy::{Checkpoint, ListedIds, PartialCopy, graphs_in, highest_ids_in, take_over_copied_files};
 pub use derive::Inherited;
 pub use derived::{
-    Class, Collation, Derived, MemberKey, Ordered, OrderedList, OrderedRange, SEEK_WORK, Unsettled,
+    Class, Collation, Derived, IriRanks, MemberKey, Ordered, OrderedList, OrderedRange, SEEK_WORK,
+    TAIL_WEIGHT, Unsettled,
 };
 pub use diff::{Change, DiffPage, Losses, diff};
 pub use estimate::Estimate;

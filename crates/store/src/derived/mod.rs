@@ -11,6 +11,8 @@
 //! Work is counted in the time that it takes to read one entry in passing, some five nanoseconds.
 
 mod classes;
+mod iri_places;
+mod iri_ranks;
 mod iris;
 mod lists;
 mod ordered;
@@ -25,6 +27,7 @@ use hexad_model::{Commit, Id, Order, Result};
 use hexad_runtime::Reservation;
 
 pub use self::classes::{Class, Unsettled};
+pub use self::iri_ranks::IriRanks;
 pub(crate) use self::iris::IriSlots;
 pub(crate) use self::lists::{Lists, lists_for};
 pub use self::ordered::{Collation, MemberKey, Ordered, OrderedList, OrderedRange};
@@ -39,6 +42,11 @@ use crate::store::Layers;
 const YOUNG_PARTS: u64 = 16;
 /// Sorting and seeking a row takes as much work as this, if its block is in the cache.
 pub const SEEK_WORK: u64 = 16;
+/// And reading a term, and making its sort key.
+const TERM_WORK: u64 = 32;
+/// A query waits for its own work, while a structure is made in the background. And the largest hubs, which set the slowest waits,
+/// are asked for too seldom to pay for one otherwise. So what a top-k saves counts this many times.
+pub const TAIL_WEIGHT: u64 = 8;
 
 /// Names one structure of a store, and makes it.
 pub(crate) trait Recipe: Copy + Eq + Hash + Send + Sync + 'static {
@@ -136,7 +144,10 @@ impl Source {
             runs.truncate(old_runs(&runs));
         }
         let mut kept = Runs::from_iter(runs.iter().cloned());
-        kept.dictionaries.clone_from(&view.runs().dictionaries);
+        // A structure of the dictionary gets only the runs that it names, so that it cannot outlast any text that it has.
+        if list.is_some() {
+            kept.dictionaries.clone_from(&view.runs().dictionaries);
+        }
         let last_commits =
             list.iter().flat_map(|order| kept.index(*order)).map(|run| run.summary.last_commit);
         let at = last_commits.max().map_or(0, |last| last.max(view.clears.latest()));

@@ -15,7 +15,8 @@ use std::sync::Arc;
 use hexad_model::{Error, Id, Order, Result, TermList, TermRef};
 use hexad_runtime::Pool;
 
-use super::{Derived, Recipe, Room};
+use super::iri_ranks::Ranking;
+use super::{Derived, IriRanks, Recipe, Room, TERM_WORK};
 use crate::run::Runs;
 use crate::snapshot::View;
 use crate::store::Layers;
@@ -36,8 +37,7 @@ const READ_ROWS: usize = 4 << 10;
 const TERM_BYTES_MAX: usize = 512;
 /// So many values are remembered to be beyond the last entry.
 const BEYOND_SLOTS: usize = 4 << 10;
-/// The work of making an entry's key. In a list by values most entries need none, and take far less.
-const KEY_WORK: u64 = 32;
+/// The work of an entry that needs no key, as most do in a list by values.
 const VALUE_WORK: u64 = 4;
 /// A fence's allocation and its place in the list.
 const FENCE_BYTES: usize = 32;
@@ -122,7 +122,7 @@ impl Snapshot {
         let mut young = None;
         if old.runs() < view.runs().index(range.order).len() {
             let entries = unlisted.estimate(range.order, range.prefix())?.entries;
-            let young_work = work.min(entries * 2 * KEY_WORK);
+            let young_work = work.min(entries * 2 * TERM_WORK);
             young = view.derived(&First { is_of_young_runs: true, ..recipe }, young_work)?;
         }
         // The old runs may since have been counted differently.
@@ -159,6 +159,40 @@ impl<C: Collation> First<C> {
         }
         Ok(runs.0.derived(&Self { is_of_young_runs: false, ..*self }, 0)?.map(|old| old.runs()))
     }
+
+    /// The ranks of the IRIs and their direction, if the list is by those alone and the store has them.
+    fn ranks(&self, runs: &Snapshot) -> Result<Option<(Derived<IriRanks>, bool)>> {
+        let (None, MemberKey::Term { descending }) = (self.range.by_value, self.range.by_member) else {
+            return Ok(None);
+        };
+        Ok(runs.0.derived(&Ranking, 0)?.map(|ranks| (ranks, descending)))
+    }
+
+    /// For each rank, whether more than `count` members of the `listed` runs have an earlier one. Its members then need no key.
+    fn late_ranks(
+        &self,
+        listed: &Snapshot,
+        ranks: &IriRanks,
+        descending: bool,
+        count: usize,
+    ) -> Result<Vec<bool>> {
+        let (mut scan, mut matches) = (self.range.scan(listed), Matches::default());
+        let mut counts = vec![0; ranks.rank_max() + 1];
+        let mut previous = Id::UNBOUND;
+        while scan.next(&mut matches, READ_ROWS)? {
+            let members = &mut matches.columns[self.range.prefix().len()];
+            members.retain(|&member| std::mem::replace(&mut previous, member) != member);
+            ranks.of(members).into_iter().for_each(|rank| counts[usize::from(rank)] += 1);
+        }
+        let mut is_late = vec![false; counts.len()];
+        let mut earlier = 0;
+        for place in 1..counts.len() {
+            let rank = if descending { counts.len() - place } else { place };
+            is_late[rank] = earlier > count;
+            earlier += counts[rank];
+        }
+        Ok(is_late)
+    }
 }
 
 impl<C: Collation> Recipe for First<C> {
@@ -176,15 +210,19 @@ impl<C: Collation> Recipe for First<C> {
         let (range, Some(first_run)) = (&self.range, self.first_run(runs)?) else { return Ok(None) };
         let entries =
             runs.without_first_runs(range.order, first_run).estimate(range.order, range.prefix())?.entries;
-        let keyed = if range.by_value.is_some() { entries.min(2 * ENTRIES_MAX as u64) } else { entries };
-        Ok(Some(entries * VALUE_WORK + keyed * KEY_WORK))
+        let keys_work = match (range.by_value, self.ranks(runs)?) {
+            (Some(_), _) => entries.min(2 * ENTRIES_MAX as u64) * TERM_WORK,
+            (None, Some(_)) => runs.0.text_work(listed_entries(entries as usize) as u64),
+            (None, None) => runs.0.text_work(entries),
+        };
+        Ok(Some(entries * VALUE_WORK + keys_work))
     }
 
     fn make(&self, runs: &Snapshot, room: &mut Room<'_>) -> Result<Option<OrderedList>> {
         let (range, Some(first_run)) = (&self.range, self.first_run(runs)?) else { return Ok(None) };
         let listed = runs.without_first_runs(range.order, first_run);
         let entries = listed.estimate(range.order, range.prefix())?.entries as usize;
-        let mut count = (entries / 2).clamp(ENTRIES_MIN, ENTRIES_MAX).min(entries);
+        let mut count = listed_entries(entries);
         if runs.0.shelf.is_scrambled() && entries.is_multiple_of(2) {
             count = count.min(SCRAMBLED_ENTRIES);
         }
@@ -192,6 +230,9 @@ impl<C: Collation> Recipe for First<C> {
             return Ok(None);
         }
         let (mut least, mut scan, mut matches) = (Least::new(count), range.scan(&listed), Matches::default());
+        if let Some((ranks, descending)) = self.ranks(runs)? {
+            least.late = Some((self.late_ranks(&listed, &ranks, descending, count)?, ranks));
+        }
         let mut charge = runs.0.memory.empty(Pool::Query);
         while scan.next(&mut matches, READ_ROWS)? {
             // Vectors double, and terms are held twice while they are read.
@@ -223,6 +264,11 @@ impl<C: Collation> Recipe for First<C> {
     }
 }
 
+/// How many of a range's `entries` its list has.
+fn listed_entries(entries: usize) -> usize {
+    (entries / 2).clamp(ENTRIES_MIN, ENTRIES_MAX).min(entries)
+}
+
 struct Entry {
     key: std::ops::Range<u32>,
     member: Id,
@@ -237,6 +283,8 @@ struct Least {
     cutoff: Option<Vec<u8>>,
     /// Values whose keys are beyond the cutoff, each in the slot of its hash.
     beyond: Vec<Id>,
+    /// See [`First::late_ranks`].
+    late: Option<(Vec<bool>, Derived<IriRanks>)>,
 }
 
 impl Least {
@@ -247,6 +295,7 @@ impl Least {
             entries: Vec::new(),
             cutoff: None,
             beyond: vec![Id::UNBOUND; BEYOND_SLOTS],
+            late: None,
         }
     }
 
@@ -262,6 +311,10 @@ impl Least {
     ) -> Result<()> {
         let (members, values) = (&found.columns[range.prefix().len()], &found.columns[2]);
         let (mut key, mut rows) = (Vec::new(), Vec::from_iter(0..found.len()));
+        if let Some((is_late, ranks)) = &self.late {
+            let ranks = ranks.of(members);
+            rows.retain(|&row| !is_late[usize::from(ranks[row])]);
+        }
         match range.by_value {
             None => rows.dedup_by_key(|row| members[*row]),
             Some(descending) => rows.retain(|&row| {

@@ -12,7 +12,8 @@ use hexad_runtime::{CacheShare, Pool, Reservation};
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 
-use super::{Derived, Made, Recipe, Source};
+use super::iri_places::terms_in;
+use super::{Derived, Made, Recipe, Source, TERM_WORK};
 use crate::gauge::Share;
 use crate::run::Run;
 use crate::snapshot::View;
@@ -286,16 +287,29 @@ impl View {
 
     /// What a seek in one ordering takes. A block that is not in the cache must be read and checked first.
     pub(crate) fn seek_work(&self) -> u64 {
+        if self.fits_cache() { super::SEEK_WORK } else { UNCACHED_SEEK_WORK }
+    }
+
+    /// What reading so many scattered `terms` takes.
+    pub(super) fn text_work(&self, terms: u64) -> u64 {
+        let blocks = if self.fits_cache() { 0 } else { terms.min(terms_in(self) / BLOCK_TERMS) };
+        terms * TERM_WORK + blocks * UNCACHED_BLOCK_WORK
+    }
+
+    /// Whether the cache could hold the orderings that joins use.
+    fn fits_cache(&self) -> bool {
         let joined = [Order::Pso, Order::Pos].into_iter().flat_map(|order| self.runs().index(order));
         let entries: u64 = joined.map(|run| run.summary.entries).sum();
-        let is_cached = entries * JOINED_ENTRY_BYTES <= self.memory.limit(Pool::Cache) as u64;
-        if is_cached { super::SEEK_WORK } else { UNCACHED_SEEK_WORK }
+        entries * JOINED_ENTRY_BYTES <= self.memory.limit(Pool::Cache) as u64
     }
 }
 
 /// About what an entry of PSO or POS takes in its block.
 const JOINED_ENTRY_BYTES: u64 = 3;
 const UNCACHED_SEEK_WORK: u64 = 128;
+/// About how many terms a block of the dictionary has, and what it takes to fetch one from the operating system's memory.
+const BLOCK_TERMS: u64 = 128;
+const UNCACHED_BLOCK_WORK: u64 = 1024;
 
 impl ShardStore {
     /// Whether [`Self::review_derived`] has anything to do.

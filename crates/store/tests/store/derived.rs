@@ -378,6 +378,40 @@ fn slots_give_the_text_of_iris_without_their_blocks_and_forget_what_is_erased() 
 }
 
 #[test]
+fn each_iri_lies_between_the_fences_of_its_rank_until_a_term_is_erased() {
+    sim::run(0, async |world| {
+        let env = world.start(1);
+        env.disk.format().raise(Format::NEWEST);
+        let cache = Cache::new(&env.memory);
+        let store = ShardStore::open(&env, "shard", SHARD, &cache).unwrap();
+        let (mut ids, mut terms) = (Vec::new(), Vec::new());
+        for (commit, numbers) in (1..).zip([0..60_000, 60_000..120_000, 120_000..120_500]) {
+            let changes = mixed_terms(numbers);
+            store.apply(commit, &changes).unwrap();
+            store.flush().unwrap();
+            terms.extend(changes.terms.iter().map(|it| it.to_owned()));
+            ids.extend(changes.term_ids);
+        }
+        let snapshot = store.snapshot(3).unwrap();
+        assert!(snapshot.iri_ranks(&ids).unwrap().is_none());
+        assert_eq!(store.review_derived().unwrap(), 1);
+        let ranks = snapshot.iri_ranks(&ids).unwrap().unwrap();
+        let mut counts = vec![0; ranks.rank_max() + 1];
+        for (number, (rank, term)) in ranks.of(&ids).into_iter().zip(&terms).enumerate() {
+            let text = term.as_ref().encoded().as_bytes();
+            assert_eq!(rank > 0, text[0] == b'<' && number < 120_000);
+            assert!(ranks.fence(rank, false).is_none_or(|fence| fence <= text));
+            assert!(ranks.fence(rank, true).is_none_or(|fence| text < fence));
+            counts[usize::from(rank)] += 1;
+        }
+        assert!(counts.iter().filter(|count| (1..200).contains(*count)).count() > 2_000);
+
+        store.erase(4, &Erasure { ids: vec![ids[0]], floor: 3, tagged: Vec::new(), horizon: 3 }).unwrap();
+        assert!(store.snapshot(4).unwrap().iri_ranks(&ids).unwrap().is_none());
+    });
+}
+
+#[test]
 fn a_term_is_known_by_the_snapshot_unless_it_may_be_newer() {
     sim::run(0, async |world| {
         let env = world.start(1);

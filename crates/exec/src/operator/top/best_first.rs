@@ -1,13 +1,14 @@
 //! Hands on the rows of each batch in lots, the likeliest first, and drops those that the [`Threshold`] has meanwhile ruled out.
 //!
 //! A [`Judge`] says how likely a row is, from what can be known cheaply: a number or a date from its id, or the start of a term
-//! that this shard has. A row of which it knows nothing is passed on at once.
+//! that this shard has, or the [rank](IriRanks) of such an IRI. A row of which it knows nothing is passed on at once.
 
 use std::cmp::Ordering::{self, Greater};
 use std::ops::Range;
 
 use hexad_model::{Id, Result};
 use hexad_sparql::compare_head;
+use hexad_store::IriRanks;
 
 use super::{Threshold, standing};
 use crate::budget::Grant;
@@ -25,6 +26,8 @@ const LOT_ROWS_MIN: f64 = 32.0;
 const TEXT_ROW_BYTES: usize = 320;
 /// Fewer rows are passed on with their text unread.
 const READ_ROWS_MIN: f64 = 24.0;
+/// If more rows of a piece have the same rank, they are told apart by their text.
+const ROWS_PER_RANK_MAX: f64 = 16.0;
 
 /// Rows that are still in the race, each with what its judge knows of it.
 type Waiting<J> = Vec<(<J as Judge>::Mark, u32)>;
@@ -129,7 +132,7 @@ impl Judge for ByNumber {
 struct ByText<'a> {
     site: &'a dyn Site,
     ranking: TextRanking,
-    /// The starts of the waiting rows' terms.
+    /// The starts of the waiting rows' terms, or of terms that those do not come before.
     heads: Vec<u8>,
     /// What the keys of all those rows begin with, before the text.
     common_key: Vec<u8>,
@@ -149,17 +152,23 @@ impl Judge for ByText<'_> {
         waiting: &mut Waiting<Self>,
     ) -> Result<Vec<u32>> {
         let (site, Ranking { var, descending, top }) = (self.site, self.ranking.by);
-        let (tied, mut others) = self.split_ties(batch, rows.clone(), bound);
+        let (mut tied, mut others) = self.split_ties(batch, rows.clone(), bound);
         let rows_min = site.tuned(READ_ROWS_MIN) as usize + if bound.is_empty() { top * 3 / 2 } else { 0 };
         if tied.len() <= rows_min || !self.grant.try_reserve_spillable(tied.len() * TEXT_ROW_BYTES) {
             return Ok(rows.collect());
         }
         site.spend(tied.len());
         let (column, rest) = (batch.column(var), &bound[self.common_key.len()..]);
-        let (ids, positions) = distinct(&Vec::from_iter(tied.iter().map(|&row| column[row as usize])));
+        let ids_of = |rows: &[u32]| Vec::from_iter(rows.iter().map(|&row| column[row as usize]));
+        let mut ids = ids_of(&tied);
+        self.heads.clear();
+        if let Some(ranks) = site.snapshot().iri_ranks(&ids)? {
+            tied = self.enter_by_rank(&ranks, &ids, &tied, rest, waiting);
+            ids = ids_of(&tied);
+        }
+        let (ids, positions) = distinct(&ids);
         // `None` if the term is beyond the bound, and empty if it was not found.
         let (mut places, heads) = (vec![Some(0..0); ids.len()], &mut self.heads);
-        heads.clear();
         site.snapshot().read_heads(&ids, |position, head| {
             let shorter_head = places[position].take().unwrap_or_default();
             heads.truncate(heads.len() - shorter_head.len());
@@ -191,6 +200,35 @@ impl Judge for ByText<'_> {
 }
 
 impl ByText<'_> {
+    /// As [`Judge::enter`] for the `rows` that have these `ids`, with a fence in place of each IRI. Gives those whose text must be read.
+    fn enter_by_rank(
+        &mut self,
+        ranks: &IriRanks,
+        ids: &[Id],
+        rows: &[u32],
+        bound: &[u8],
+        waiting: &mut Waiting<Self>,
+    ) -> Vec<u32> {
+        let descending = self.ranking.by.descending;
+        let mut ranked = Vec::from_iter(ranks.of(ids).into_iter().zip(rows));
+        ranked.retain(|(rank, _)| {
+            ranks.fence(*rank, descending).is_none_or(|it| compare_head(it, descending, bound) != Greater)
+        });
+        let mut counts = vec![0u32; ranks.rank_max() + 1];
+        ranked.iter().for_each(|(rank, _)| counts[usize::from(*rank)] += 1);
+        let (count_max, mut unread) = (self.site.tuned(ROWS_PER_RANK_MAX) as u32, Vec::new());
+        for (rank, &row) in ranked {
+            match ranks.fence(rank, descending).filter(|_| counts[usize::from(rank)] <= count_max) {
+                Some(fence) => {
+                    waiting.push((self.heads.len()..self.heads.len() + fence.len(), row));
+                    self.heads.extend_from_slice(fence);
+                }
+                None => unread.push(row),
+            }
+        }
+        unread
+    }
+
     /// The `rows` that agree with `bound` in all that comes before the text, and the others. It sets `common_key`.
     fn split_ties(&mut self, batch: &Batch, rows: Range<u32>, bound: &[u8]) -> (Vec<u32>, Vec<u32>) {
         let Some((var, descending)) = self.ranking.after else { return (rows.collect(), Vec::new()) };

@@ -13,7 +13,7 @@ use hexad_model::{Id, Order, Result, TermRef};
 use hexad_plan::Var;
 use hexad_sparql::Expr;
 use hexad_store::{
-    Collation, Derived, Matches, MemberKey, Ordered, OrderedList, OrderedRange, SEEK_WORK, Scan,
+    Collation, Derived, Matches, MemberKey, Ordered, OrderedList, OrderedRange, SEEK_WORK, Scan, TAIL_WEIGHT,
 };
 use rustc_hash::FxHashSet;
 
@@ -26,9 +26,6 @@ use crate::rows::Batch;
 /// A scan of fewer entries is as quick, and so is one of fewer than this many times the top.
 const SCANNED_ENTRIES_MIN: f64 = 1_000.0;
 const SCANNED_TOPS_MIN: f64 = 4.0;
-/// A query waits for its scan, while a list is made in the background. And the largest hubs, which set the slowest waits, are asked
-/// for too seldom to pay for a list otherwise. So a scan counts this many times.
-const TAIL_WEIGHT: u64 = 8;
 /// So many of the patterns that only test the ids are counted.
 const COUNTED_TESTS_MAX: usize = 4;
 /// The first lot only shows how many ids are solutions. It has this part of the ids that are expected to be needed.
