@@ -25,8 +25,10 @@ const WORK_MIN: u64 = 8 << 10;
 const READER_WORK_MAX: u64 = 384 << 10;
 /// Each review forgets one part in so many of what has been saved.
 const FORGOTTEN_PARTS: u64 = 16;
-/// A structure is dropped once it has lately saved only this part of its work.
-const DROPPED_PARTS: u64 = 64;
+/// At each review a structure pays one unit of work for so many bytes, which is about what they would save in the cache of blocks.
+const BYTES_PER_RENT: u64 = 256;
+/// It pays so much at least that it outlasts no more idle reviews than these.
+const IDLE_REVIEWS_MAX: u64 = 1800;
 /// After a refusal, it is tried again when it has saved so many times as much, or in as many reviews as that takes to forget.
 const REFUSED_TIMES: u64 = 16;
 /// One structure displaces another only if it saves so many times as much for each byte.
@@ -54,6 +56,9 @@ struct Slot {
     /// How much that must be before it is priced again.
     due: u64,
     made: Option<Arc<Made>>,
+    /// What that has saved and not yet paid as rent, up to its own work. So it is dropped once keeping it idle has cost as much as
+    /// making it again would.
+    credit: u64,
     /// Alive while somebody is making it.
     maker: Weak<()>,
     _charge: Reservation,
@@ -62,6 +67,15 @@ struct Slot {
 impl Slot {
     fn worth(&self) -> Option<f64> {
         self.made.as_ref().map(|made| self.saved as f64 / made.bytes.max(1) as f64)
+    }
+
+    /// False if it has no structure, or that has run out of credit.
+    fn pay_rent(&mut self) -> bool {
+        let Some(made) = &self.made else { return false };
+        let work = made.work.max(WORK_MIN);
+        let rent = (made.bytes / BYTES_PER_RENT).max(work.div_ceil(IDLE_REVIEWS_MAX));
+        self.credit = self.credit.saturating_sub(rent).min(work);
+        self.credit > 0
     }
 
     /// The right to make it, if that is due and nobody else is at it.
@@ -198,11 +212,12 @@ impl Shelf {
             let mut charge = self.cache.memory().empty(Pool::Cache);
             charge.force_grow(SLOT_BYTES);
             let (recipe, maker) = (Arc::new(*recipe), Weak::new());
-            let slot = Slot { hash, recipe, saved: 0, due: 0, made: None, maker, _charge: charge };
+            let slot = Slot { hash, recipe, saved: 0, due: 0, made: None, credit: 0, maker, _charge: charge };
             slots.insert_unique(hash, slot, |slot| slot.hash);
         }
         let slot = slots.find_mut(hash, is_it).ok_or(None)?;
         slot.saved = slot.saved.saturating_add(work);
+        slot.credit = slot.credit.saturating_add(work);
         match &slot.made {
             Some(made) if made.holds_for(view) => Ok(made.clone()),
             // A reader of the past leaves the present's alone.
@@ -226,6 +241,7 @@ impl Shelf {
         if made.is_some() {
             // So runs that keep changing cost at most twice what their structures save.
             slot.saved = slot.saved.saturating_sub(work / 2);
+            slot.credit = u64::MAX;
             let replaced = std::mem::replace(&mut slot.made, made.clone());
             drop((slots, replaced));
         }
@@ -248,13 +264,11 @@ impl Shelf {
             let is_kept = slot.saved as f64 > saved_min && slot.worth().is_none_or(|it| it > worth_min);
             slot.saved -= slot.saved.div_ceil(FORGOTTEN_PARTS);
             slot.due -= slot.due / FORGOTTEN_PARTS;
-            let is_kept = is_kept && slot.saved > 0;
+            let has_paid = is_kept && slot.pay_rent();
             // A reader may just have made one of later runs than `latest` has.
-            let is_useful = |made: &Made| {
-                slot.saved > made.work / DROPPED_PARTS && (made.holds_for(latest) || made.at > latest.at)
-            };
-            dropped.extend(slot.made.take_if(|made| !is_kept || !is_useful(made)));
-            is_kept
+            let is_current = |made: &Made| made.holds_for(latest) || made.at > latest.at;
+            dropped.extend(slot.made.take_if(|made| !has_paid || !is_current(made)));
+            is_kept && (slot.saved > 0 || slot.made.is_some())
         });
         slots.shrink_to_fit(|slot| slot.hash);
         drop((slots, dropped));

@@ -126,10 +126,13 @@ fn check_history(store: &ShardStore, mut check: impl FnMut(&Snapshot, &Quads, &m
     }
 }
 
-fn check_that_all_go(env: &Env, cache: &Cache, store: &ShardStore, idle_reviews: usize) {
+/// An hour's.
+const IDLE_REVIEWS_MAX: usize = 1_800;
+
+fn check_that_all_go(env: &Env, cache: &Cache, store: &ShardStore) {
     let used_bytes = env.memory.used(Pool::Cache);
     assert!(cache.derived_bytes() > 0);
-    (0..idle_reviews).for_each(|_| _ = store.review_derived().unwrap());
+    (0..=IDLE_REVIEWS_MAX).for_each(|_| _ = store.review_derived().unwrap());
     assert!(!store.has_recipes() && cache.derived_bytes() == 0 && env.memory.used(Pool::Cache) < used_bytes);
 }
 
@@ -142,7 +145,7 @@ fn lists_are_made_for_what_is_sought_give_every_snapshot_exactly_and_go_when_idl
         check_history(&store, |snapshot, quads, random| _ = check_joins(snapshot, quads, random));
         // In both orderings, for all but the predicate that is in two graphs.
         assert_eq!(store.review_derived().unwrap(), 2 * (PREDICATES.len() - 1));
-        check_that_all_go(&env, &cache, &store, 200);
+        check_that_all_go(&env, &cache, &store);
     });
 }
 
@@ -159,7 +162,7 @@ fn structures_that_come_and_go_give_every_snapshot_exactly() {
         });
         assert!(bitmaps > 100 && summed_quads > 10_000, "{bitmaps} {summed_quads}");
         // Scrambled readers claim to have saved far more, which takes longer to forget.
-        check_that_all_go(&env, &cache, &store, 400);
+        check_that_all_go(&env, &cache, &store);
     });
 }
 
@@ -269,6 +272,24 @@ fn a_narrow_shard_gets_a_column_of_a_byte_and_a_bitmap_of_a_bit_for_each_id_whic
             [false, false, true, true]
         );
         assert_eq!(store.review_derived().unwrap(), 3);
+    });
+}
+
+#[test]
+fn an_idle_structure_stays_for_longer_the_more_work_it_took_for_each_byte() {
+    sim::run(0, async |world| {
+        let env = world.start(1);
+        let cache = Cache::new(&env.memory);
+        let store = dense_store(&env, &cache, 1);
+        let changes = mixed_terms(0..400_000);
+        store.apply(2, &changes).unwrap();
+        store.flush().unwrap();
+        seek(&store, 1, 4_000);
+        let has_ranks = |ids: &[Id]| store.snapshot(2).unwrap().iri_ranks(ids).unwrap().is_some();
+        assert!(!has_ranks(&changes.term_ids));
+        let counts = Vec::from_iter((0..400).map(|_| store.review_derived().unwrap()));
+        assert_eq!([counts[0], counts[100], counts[399]], [2, 2, 1]);
+        assert!(has_ranks(&changes.term_ids[..1]));
     });
 }
 
