@@ -6,6 +6,7 @@
 //! their counts come with the ids.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use futures::future::join_all;
 use hexad_model::{
@@ -18,7 +19,7 @@ use quick_cache::Weighter;
 use smallvec::SmallVec;
 
 use super::Engine;
-use crate::dispatch::{Anchor, Callee, Request};
+use crate::dispatch::{Anchor, Callee, Request, Wave};
 use crate::planner::Constants;
 use crate::protocol::{FindAndCount, FindTerms};
 use crate::worker::{Context, with_found};
@@ -26,8 +27,13 @@ use crate::worker::{Context, with_found};
 /// The part of the query memory that the cache takes.
 const MEMORY_PARTS: usize = 64;
 const ENTRY_OVERHEAD_BYTES: usize = 96;
-/// Fetching ahead comes before admission, so it must be little work even for a query that is then refused.
-const FETCHED_AHEAD_MAX: usize = 16;
+/// A query with more constants is taken to list values.
+const FEW_CONSTANTS_MAX: usize = 16;
+/// The ids that are fetched ahead wait in the cache, which drops new entries first. So they may take one part in this many.
+const FETCHED_AHEAD_PARTS: u64 = 64;
+/// Nothing is reserved for them, and no head passes the calls on.
+const FETCHED_AHEAD_BYTES_MAX: u64 = 256 << 10;
+const FETCHED_AHEAD_SHARDS_MAX: usize = 48;
 /// A longer query is not searched for the uses of a constant. It has little to gain from one call less.
 const ANCHORED_QUERY_BYTES_MAX: usize = 16 << 10;
 /// The text of a longer query's constants is not held twice.
@@ -44,8 +50,12 @@ struct TermWeight;
 
 impl Weighter<Term, (Id, Commit)> for TermWeight {
     fn weight(&self, term: &Term, _: &(Id, Commit)) -> u64 {
-        (term.as_ref().encoded().len() + ENTRY_OVERHEAD_BYTES) as u64
+        entry_bytes(term)
     }
+}
+
+fn entry_bytes(term: &Term) -> u64 {
+    (term.as_ref().encoded().len() + ENTRY_OVERHEAD_BYTES) as u64
 }
 
 impl Cache {
@@ -95,6 +105,12 @@ impl Cache {
         Ok((ids, None))
     }
 
+    /// Whether the ids of `terms` are likely to be still here when their query needs them.
+    fn has_room_for(&self, terms: &[Term]) -> bool {
+        let bytes_max = FETCHED_AHEAD_BYTES_MAX.min(self.ids.capacity() / FETCHED_AHEAD_PARTS);
+        terms.len() <= FEW_CONSTANTS_MAX || terms.iter().map(entry_bytes).sum::<u64>() <= bytes_max
+    }
+
     pub fn remember_anchor(&self, anchor: &Anchor) {
         if let Some(&(id, known_by)) = anchor.found.get() {
             self.remember(&anchor.term.get(0).to_owned(), id, known_by);
@@ -111,7 +127,7 @@ impl Cache {
 
 /// The values of a long list may well be in the answer, and their shards need not be asked for what the query has spelled out.
 pub(super) fn keep_listed_text(context: &Context, program: &Program, ids: &[Id]) {
-    if ids.len() > FETCHED_AHEAD_MAX && program.text_bytes <= LISTED_BYTES_MAX {
+    if ids.len() > FEW_CONSTANTS_MAX && program.text_bytes <= LISTED_BYTES_MAX {
         let stored = ids.iter().zip(&program.constants).filter(|(id, _)| id.is_stored());
         let terms = stored.clone().map(|(_, term)| term.as_ref()).collect();
         context.state.brought_text.write().add(stored.map(|(id, _)| *id).collect(), terms);
@@ -145,11 +161,15 @@ impl Engine {
         priority: Priority,
         replica_of: impl Fn(&Shard) -> Option<NodeId>,
     ) {
-        if program.constants.len() > FETCHED_AHEAD_MAX {
+        if !self.constants.has_room_for(&program.constants) {
             return;
         }
         let is_hub = |id| layout.hubs.state(id, commit) != HubState::Plain;
         let wanted = self.wanted_ahead(program, layout, &is_hub);
+        if wanted.len() > FETCHED_AHEAD_SHARDS_MAX {
+            return;
+        }
+        let wave = &Wave::of(wanted.len());
         let fetch = async |(shard, Wanted { terms, prefixes }): (usize, Wanted<'_>)| {
             let shard = &layout.placement.shards()[shard];
             let find = FindTerms {
@@ -161,8 +181,11 @@ impl Engine {
             let callee =
                 Callee { node: replica_of(shard)?, shard: shard.id, commit, priority, attempt: None };
             let ((ids, known_by), counts) = match prefixes.is_empty() {
-                true => (self.ask_ahead(callee, find).await?, Vec::new()),
-                false => self.ask_ahead(callee, FindAndCount { find, prefixes: prefixes.clone() }).await?,
+                true => (self.ask_ahead(callee, find, wave.as_ref()).await?, Vec::new()),
+                false => {
+                    self.ask_ahead(callee, FindAndCount { find, prefixes: prefixes.clone() }, wave.as_ref())
+                        .await?
+                }
             };
             for (term, id) in terms.into_iter().zip(&ids) {
                 id.inspect(|&id| self.constants.remember(term, id, known_by));
@@ -176,7 +199,10 @@ impl Engine {
             }
             Some(())
         };
-        let mut fetches = Vec::new();
+        // This node's own shard comes last, so that its work overlaps with the calls.
+        let (mut wanted, mut fetches) = (Vec::from_iter(wanted), Vec::new());
+        let me = Some(self.worker.env.node);
+        wanted.sort_by_cached_key(|(shard, _)| replica_of(&layout.placement.shards()[*shard]) == me);
         for part in wanted {
             fetches.push(fetch(part));
         }
@@ -200,7 +226,7 @@ impl Engine {
                 Id::temporary(term.as_ref().kind(), bucket, terms.len() as u64 - 1)
             })
         };
-        let ids: SmallVec<[Id; FETCHED_AHEAD_MAX]> = program.constants.iter().map(id_of).collect();
+        let ids: SmallVec<[Id; FEW_CONSTANTS_MAX]> = program.constants.iter().map(id_of).collect();
         let mut ranges = Constants { ids: &ids, is_hub }.counted_first(program);
         ranges.retain(|(range, constant)| {
             layout.format >= FindAndCount::SINCE
@@ -219,11 +245,18 @@ impl Engine {
         wanted
     }
 
-    async fn ask_ahead<M: Request>(&self, callee: Callee, request: M) -> Option<M::Reply> {
-        match callee.node == self.worker.env.node {
-            true => self.worker.env.net.call_in_place(request).await.ok(),
-            false => Some(self.worker.ask(callee, request, None).await.ok()?.1),
-        }
+    async fn ask_ahead<M: Request>(
+        &self,
+        callee: Callee,
+        request: M,
+        wave: Option<&Arc<Wave>>,
+    ) -> Option<M::Reply> {
+        let reply = match callee.node == self.worker.env.node {
+            true => self.worker.env.net.call_in_place(request).await.ok()?,
+            false => self.worker.ask(callee, request, wave).await.ok()?.1,
+        };
+        wave.inspect(|wave| wave.note_answer());
+        Some(reply)
     }
 }
 
