@@ -98,6 +98,12 @@ fn tried_pattern(plan: &Plan) -> Option<&Plan> {
     }
 }
 
+fn is_optional_on_text(plan: &Plan) -> bool {
+    let Kind::Optional { right, condition, .. } = &plan.kind else { return false };
+    condition.iter().any(|it| it.expr.reads_text())
+        || matches!(&right.kind, Kind::Group(group) if group.filters.iter().any(Expr::reads_text))
+}
+
 impl Planner<'_> {
     /// Applies each waiting operator that is within `reach` of these rows. The rows keep the variables in `kept`,
     /// besides what `pushdown` needs.
@@ -125,7 +131,8 @@ impl Planner<'_> {
                     is_local || is_home && reach.exchanges
                 };
                 // Filters go first, so that an `OPTIONAL` is tried for fewer rows, and of those the cheap ones.
-                is_wanted.then_some((is_optional, !is_local, position))
+                // An `OPTIONAL` that reads text goes last, so that it can fetch the others' text too.
+                is_wanted.then(|| (is_optional, !is_local, is_optional_on_text(waiting.plan), position))
             });
             let Some((.., position)) = candidates.min() else { return Ok(fragment) };
             fragment = self.apply_waiting(fragment, pushdown, position, kept).await?;

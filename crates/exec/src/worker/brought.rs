@@ -9,8 +9,8 @@ use smallvec::SmallVec;
 
 use super::Context;
 use crate::budget::Grant;
-use crate::operator::Site;
-use crate::physical::ENTRY;
+use crate::operator::{Site, Terms};
+use crate::physical::{ENTRY, Op};
 use crate::protocol::Output;
 use crate::rows::Batch;
 
@@ -20,6 +20,8 @@ const TASK_BYTES_MAX: (usize, usize) = (4 << 10, 32 << 10);
 const TERM_BYTES_USUAL: usize = 48;
 /// Of more cells than this for each term that it may send, it does not even look which terms they have.
 const CELLS_PER_TERM_MAX: usize = 16;
+/// The cache takes the text of so few rows whole.
+const FETCHED_ALONG_ROWS_MAX: usize = 64;
 /// An entry of a table that may just have doubled.
 const ENTRY_BYTES: usize = 40;
 
@@ -50,6 +52,43 @@ impl BroughtText {
     }
 }
 
+/// The columns whose text a task brings.
+fn brought_columns<'a>(context: &Context, output: &'a Output) -> &'a [Var] {
+    // The text is cached as it is read, so it must not come from uncommitted changes.
+    if output.is_for_entry() && context.header.id.overlay.is_none() { &output.text_columns } else { &[] }
+}
+
+/// The columns whose text a task with these `ops` had better fetch whenever it fetches any. It then has that to bring, which spares
+/// the entry node a round trip. Nothing is wasted if only `OPTIONAL`s read text, since they remove no row.
+pub(super) fn fetched_along(context: &Context, ops: &[Op], output: &Output) -> Vec<Var> {
+    let reads_text = |op: &Op| matches!(op, Op::Filter(expr) if expr.reads_text());
+    let is_optional_on_text =
+        |op: &Op| matches!(op, Op::Nested { ops, outcome: None, .. } if ops.iter().any(reads_text));
+    let keeps_values = |op: &Op| match op {
+        Op::Nested { outcome: None, .. } | Op::Project { .. } | Op::Reduce(_) | Op::Assign { .. } => true,
+        Op::SortKeys { top, .. } => top.is_none(),
+        _ => false,
+    };
+    match ops.iter().position(is_optional_on_text) {
+        Some(first) if ops[first..].iter().all(keeps_values) => brought_columns(context, output).to_vec(),
+        _ => Vec::new(),
+    }
+}
+
+impl Context {
+    /// As [`Context::terms`]. If the rows are few, the text of the columns that are [`fetched_along`] comes into the node's cache.
+    pub(super) async fn terms_with_answer(&self, batch: &Batch, vars: &[Var], start: usize) -> Result<Terms> {
+        let others = self
+            .fetched_along
+            .iter()
+            .filter(|var| batch.len <= FETCHED_ALONG_ROWS_MAX && !vars.contains(var));
+        let all = Vec::from_iter(vars.iter().chain(others).copied());
+        let mut terms = self.terms(batch, &all, start).await?;
+        terms.columns.retain(|(var, _)| vars.contains(var));
+        Ok(terms)
+    }
+}
+
 /// Gathers the ids in a task's [columns of text](Output::text_columns), for as long as they are few.
 pub(super) struct Bringing<'a> {
     context: &'a Context,
@@ -60,9 +99,7 @@ pub(super) struct Bringing<'a> {
 
 impl<'a> Bringing<'a> {
     pub fn new(context: &'a Context, output: &'a Output) -> Self {
-        // The text is cached as it is read, so it must not come from uncommitted changes.
-        let is_brought = output.is_for_entry() && context.header.id.overlay.is_none();
-        let columns = if is_brought { &output.text_columns[..] } else { &[] };
+        let columns = brought_columns(context, output);
         let bytes_max = (STAGE_BYTES_MAX / context.shards()).clamp(TASK_BYTES_MAX.0, TASK_BYTES_MAX.1);
         Self { context, columns, bytes_max, ids: Vec::new() }
     }

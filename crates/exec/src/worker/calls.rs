@@ -31,6 +31,8 @@ const DIRECT_NODES_MAX: f64 = 48.0;
 /// So many shards exchange rows as those of a small cluster do, each with each. That takes more messages than heads and shuffle
 /// relays would, but half the round trips, and no node has to pass all the rows (journal/waves.md).
 const FEW_SHARDS_MAX: f64 = 16.0;
+/// A task makes up to this many brief calls itself, if none has to wait for a connection.
+const TASK_DIRECT_CALLS_MAX: f64 = 16.0;
 
 /// A permit for each further call that the tasks of a node may have under way.
 pub(super) fn allowance(memory: &Memory) -> Semaphore {
@@ -134,8 +136,10 @@ impl Context {
     where
         Bundle<M>: Message<Reply = Vec<M::Reply>>,
     {
-        // Only the entry node may, or the tasks of one stage would connect every pair of nodes.
-        if self.shard == ENTRY && self.may_call_directly(calls.iter().map(|(shard, _)| *shard)) {
+        // Only the entry node may make many, or the tasks of one stage would connect every pair of nodes.
+        if self.shard == ENTRY && self.may_call_directly(calls.iter().map(|(shard, _)| *shard))
+            || self.are_few_and_brief(&calls)
+        {
             return try_join_all(self.calls(calls)).await;
         }
         let (mut direct, mut bundles) = (Vec::new(), Vec::new());
@@ -152,6 +156,13 @@ impl Context {
             futures::try_join!(try_join_all(bundles), try_join_all(self.calls(direct)))?;
         replies.extend(bundled.into_iter().flatten());
         Ok(replies)
+    }
+
+    fn are_few_and_brief<M: Scattered>(&self, calls: &[(ShardIndex, M)]) -> bool {
+        let is_near =
+            |shard| self.is_here(shard) || self.worker.env.net.reaches_at_once(self.header.node(shard));
+        calls.len() as f64 <= self.worker.tuned(TASK_DIRECT_CALLS_MAX)
+            && calls.iter().all(|(shard, call)| call.is_brief() && is_near(*shard))
     }
 
     async fn call_through<M: Bundled>(

@@ -70,6 +70,8 @@ pub(crate) struct Context {
     pub last_term_bytes: Mutex<usize>,
     /// Set once an answer has proved long. The jobs that fetch its pieces share it.
     pub recurring_text: Mutex<Option<Arc<RwLock<super::RecurringText>>>>,
+    /// The answer's columns whose text the task [fetches along](super::brought::fetched_along) with what its operators read.
+    pub fetched_along: Vec<Var>,
     inputs: Mutex<Inputs>,
     workspace: Workspace,
 }
@@ -143,7 +145,10 @@ impl Site for Context {
         vars: &'a [Var],
         start: usize,
     ) -> BoxFuture<'a, Result<Terms>> {
-        Box::pin(self.terms(batch, vars, start))
+        match self.fetched_along.is_empty() {
+            true => Box::pin(self.terms(batch, vars, start)),
+            false => Box::pin(self.terms_with_answer(batch, vars, start)),
+        }
     }
 
     fn ids_of<'a>(&'a self, terms: &'a [TermRef<'a>]) -> BoxFuture<'a, Result<Vec<(Id, Commit)>>> {
@@ -181,6 +186,7 @@ impl Context {
             snapshot: None,
             last_term_bytes: Mutex::default(),
             recurring_text: Mutex::default(),
+            fetched_along: Vec::new(),
             inputs: Mutex::default(),
             workspace: Workspace::new(state.share.clone(), ids_per_row)?,
             worker,

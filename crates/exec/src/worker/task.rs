@@ -8,7 +8,7 @@ use hexad_model::{Error, Result, ShardId};
 use hexad_scheduler::Job;
 use tokio::time::Instant;
 
-use super::brought::Bringing;
+use super::brought::{Bringing, fetched_along};
 use super::exchange::Exchange;
 use super::overlay::lay_over;
 use super::{Context, Tidy, Worker, head, opening};
@@ -79,6 +79,7 @@ async fn run_counted(worker: Arc<Worker>, job: Arc<Job>, task: RunTask, role: Ro
         Some(slice) => Box::pin(lay_over(&context, snapshot, slice)).await?,
         None => snapshot,
     });
+    context.fetched_along = fetched_along(&context, &pipeline.ops, &output);
     if let Role::AlsoHead { deliveries } = role {
         for delivery in deliveries {
             Box::pin(head::deliver(&context, &layout.hubs, delivery, std::slice::from_mut(&mut task)))
