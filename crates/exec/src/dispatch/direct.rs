@@ -8,10 +8,11 @@
 
 use std::sync::Arc;
 
-use futures::StreamExt;
+use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
 use hexad_model::Result;
 
+use super::prefetch::can_prefetch;
 use super::relayed::HELD_BYTES_MAX;
 use super::stages::{Tally, Work};
 use super::{Anchor, Dispatcher, can_share_call};
@@ -26,6 +27,10 @@ const RETURNED_BYTES_MAX: f64 = 4.0 * ROWS_BYTES_MAX;
 /// All tasks start at once, and may meet on the smallest node. These bound them, and all their copies of the query's text.
 pub(super) const TASKS_MAX: usize = 256;
 const COPIED_BYTES_MAX: usize = 1 << 20;
+
+/// Those of one stage.
+pub(super) type Calls = Vec<(ShardIndex, Call)>;
+pub(super) type Reports = Vec<(ShardIndex, Report)>;
 
 /// How much the tasks may return between them, or `None` if the stage does not suit direct calls.
 pub(super) fn returned_bytes_max(
@@ -100,7 +105,7 @@ impl Dispatcher<'_> {
         });
 
         tasks.sort_by_key(|task| header.node(task.shard));
-        let (priority, mut calls) = (context.job.priority(), Vec::<(ShardIndex, Call)>::new());
+        let (priority, mut calls) = (context.job.priority(), Calls::new());
         for task in tasks {
             context.count_shipped(task.shard, task.carried().map(|rows| rows.len).sum());
             match calls.last_mut() {
@@ -115,25 +120,46 @@ impl Dispatcher<'_> {
                 }
             }
         }
-        let (is_alone, mut tally) = (calls.len() == 1, Tally::default());
-        let mut add = |(shard, report): (ShardIndex, Report)| {
+        if let Some(stake) = self.stake
+            && anchor.is_none()
+            && can_prefetch(&calls, self.ending.relies_on_nodes())
+        {
+            stake.note_planned(&calls);
+        }
+        self.cover(calls.iter().map(|(_, call)| call.tasks.len()).sum()).await?;
+        calls.iter().for_each(|(_, call)| self.ending.note_start(&call.tasks));
+        let prefetched = match self.prefetcher.filter(|_| anchor.is_none() && !calls.is_empty()) {
+            Some(prefetcher) => Box::pin(prefetcher.take(&calls)).await,
+            None => None,
+        };
+        let (output, mut reports) = match prefetched {
+            Some(prefetched) => prefetched,
+            None => (output, make_calls(context, calls, anchor).await?),
+        };
+        // In one order, so that the same rows lead to the same calls in the next stage.
+        reports.sort_by_key(|(shard, _)| *shard);
+        let mut tally = Tally::default();
+        for (shard, report) in reports {
+            context.pace(report.carried_rows()).await?;
             context.count_shipped(shard, report.carried_rows());
             tally.add(report, context, &output, self.ending);
-        };
-        if let Some((shard, call)) = calls.pop_if(|_| is_alone) {
-            let report = match anchor {
-                Some(anchor) => anchor.go_with(context, call).await?,
-                None => context.call_alone(shard, call).await?,
-            };
-            add((shard, report));
-        } else {
-            let mut running = FuturesUnordered::from_iter(context.calls(calls));
-            while let Some(finished) = running.next().await {
-                let (shard, report) = finished?;
-                context.pace(report.carried_rows()).await?;
-                add((shard, report));
-            }
         }
         Ok((output, tally))
     }
+}
+
+pub(super) async fn make_calls(
+    context: &Context,
+    mut calls: Calls,
+    anchor: Option<&Anchor>,
+) -> Result<Reports> {
+    let is_alone = calls.len() == 1;
+    let Some((shard, call)) = calls.pop_if(|_| is_alone) else {
+        return FuturesUnordered::from_iter(context.calls(calls)).try_collect().await;
+    };
+    let report = match anchor {
+        Some(anchor) => anchor.go_with(context, call).await?,
+        None => context.call_alone(shard, call).await?,
+    };
+    Ok(vec![(shard, report)])
 }

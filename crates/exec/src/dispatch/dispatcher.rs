@@ -30,6 +30,9 @@ pub(crate) struct Dispatcher<'a> {
     pub(super) overlay: Vec<OverlaySlice>,
     pub(super) anchor: Option<&'a Anchor>,
     pub stake: Option<&'a super::Stake>,
+    pub prefetcher: Option<&'a super::Prefetcher<'a>>,
+    /// From the stake, once the answer's text is being fetched.
+    fetching_text: Option<tokio::sync::MutexGuard<'a, ()>>,
     /// Takes the rows that could be anywhere.
     pub(super) near_shard: ShardIndex,
     last_number: u32,
@@ -47,7 +50,19 @@ impl<'a> Dispatcher<'a> {
         let own = context.header.routes.iter().position(|(_, node)| *node == context.worker.env.node);
         let near_shard =
             own.unwrap_or((context.header.id.nonce % context.shards() as u64) as usize) as ShardIndex;
-        Self { context, ending, census, layout, overlay, anchor, stake: None, near_shard, last_number: 0 }
+        Self {
+            context,
+            ending,
+            census,
+            layout,
+            overlay,
+            anchor,
+            stake: None,
+            prefetcher: None,
+            fetching_text: None,
+            near_shard,
+            last_number: 0,
+        }
     }
 
     pub fn shard_layout(&self) -> ShardLayout {
@@ -73,6 +88,19 @@ impl Dispatch for Dispatcher<'_> {
         Box::pin(async move {
             self.context.await_input(relation.input(ENTRY)).await?;
             self.context.take_input(relation.id)
+        })
+    }
+
+    fn begin_text(&mut self, rows: usize) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async move {
+            if let Some(prefetcher) = self.prefetcher {
+                prefetcher.lost.wait_for_text().await;
+            }
+            if let Some(stake) = self.stake {
+                self.fetching_text =
+                    stake.cover_text(rows).await.inspect_err(|_| self.ending.is_complete = true)?;
+            }
+            Ok(())
         })
     }
 
@@ -164,6 +192,11 @@ impl Estimator for Dispatcher<'_> {
 
     fn anchor_id(&self) -> BoxFuture<'_, Result<Id>> {
         Box::pin(self.anchor.expect("only an anchor has a placeholder").id(self.context))
+    }
+
+    fn known_anchor_id(&self) -> Option<Id> {
+        let &(id, known_by) = self.anchor?.found.get()?;
+        (known_by <= self.context.header.commit).then_some(id)
     }
 }
 

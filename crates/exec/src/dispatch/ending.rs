@@ -93,6 +93,11 @@ impl Ending {
         }
     }
 
+    /// Whether any node may have numbered a term for the attempt.
+    pub(super) fn relies_on_nodes(&self) -> bool {
+        !self.epochs.is_empty()
+    }
+
     /// Fails if a node has lost state that the attempt relied on.
     pub(super) fn note_epochs(&mut self, epochs: &[(NodeId, u64)]) -> Result<()> {
         for &(node, epoch) in epochs {

@@ -11,6 +11,7 @@ mod direct;
 mod dispatcher;
 pub(crate) mod ending;
 mod layout;
+mod prefetch;
 mod race;
 mod relation;
 mod relayed;
@@ -39,6 +40,7 @@ use self::census::{Question, Tally};
 pub(crate) use self::dispatcher::Dispatcher;
 pub(crate) use self::ending::Ending;
 pub(crate) use self::layout::ShardLayout;
+pub(crate) use self::prefetch::Prefetcher;
 pub(crate) use self::race::Callee;
 pub(crate) use self::relation::{Branch, Relation, Start};
 pub(crate) use self::request::{Bundled, Request, can_share_call, repeatable};
@@ -60,6 +62,8 @@ pub(crate) trait Dispatch: Estimator {
     fn run<'a>(&'a mut self, stage: Stage<'a>) -> BoxFuture<'a, Result<Outcome>>;
     /// The rows of a stage whose route led to the entry node.
     fn receive<'a>(&'a self, relation: &'a Arc<Relation>) -> BoxFuture<'a, Result<Arc<Buffer>>>;
+    /// Waits until it is time to fetch the text of an answer with so many `rows`.
+    fn begin_text(&mut self, rows: usize) -> BoxFuture<'_, Result<()>>;
     /// What the entry node has used outside of stages since the last call. Fails if state that it relied on is lost.
     fn take_spent(&mut self) -> Result<Spent>;
 
@@ -101,6 +105,8 @@ pub(crate) trait Estimator: Send + Sync {
     fn is_placeholder(&self, id: Id) -> bool;
     /// The id that the placeholder stands for.
     fn anchor_id(&self) -> BoxFuture<'_, Result<Id>>;
+    /// That id, if a call has found it already, and every replica that has the snapshot knows it.
+    fn known_anchor_id(&self) -> Option<Id>;
 }
 
 /// Shortcuts that know only of committed data.

@@ -113,6 +113,10 @@ impl Dispatch for Script<'_> {
         Box::pin(ready(buffer.push(Batch::blank(relation.rows as usize)).map(|()| Arc::new(buffer))))
     }
 
+    fn begin_text(&mut self, _: usize) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async { Ok(()) })
+    }
+
     fn take_spent(&mut self) -> Result<Spent> {
         Ok(Spent::default())
     }
@@ -169,6 +173,10 @@ impl Estimator for Script<'_> {
 
     fn is_placeholder(&self, _: Id) -> bool {
         false
+    }
+
+    fn known_anchor_id(&self) -> Option<Id> {
+        None
     }
 
     fn anchor_id(&self) -> BoxFuture<'_, Result<Id>> {

@@ -86,11 +86,6 @@ impl Dispatcher<'_> {
             tasks * TASK_LISTED_BYTES + work.gathered_bytes,
             "the list of a stage's tasks",
         )?;
-        if let Some(stake) = self.stake {
-            // Between two stages no rows are astray, so only the nodes that hold some need word of the end.
-            stake.cover(tasks).await.inspect_err(|_| self.ending.is_complete = true)?;
-        }
-        self.ending.note_start(&work.tasks);
 
         let output = Output {
             route: stage.route.clone(),
@@ -111,7 +106,11 @@ impl Dispatcher<'_> {
         };
         let (output, mut tally) = match returned_bytes_max {
             Some(bytes) => self.run_direct(work, output, bytes, anchor).await?,
-            None => Box::pin(self.run_relayed(work, output)).await?,
+            None => {
+                self.cover(tasks).await?;
+                self.ending.note_start(&work.tasks);
+                Box::pin(self.run_relayed(work, output)).await?
+            }
         };
         self.ending.running.clear();
 
@@ -144,6 +143,13 @@ impl Dispatcher<'_> {
             })
         });
         Ok(Outcome { relation, tasks, was_direct, rows, hub_rows, senders, spent: self.settle(usage)? })
+    }
+
+    /// Waits until the attempt may start so many `tasks`.
+    pub(super) async fn cover(&mut self, tasks: usize) -> Result<()> {
+        let Some(stake) = self.stake else { return Ok(()) };
+        // Between two stages no rows are astray, so only the nodes that hold some need word of the end.
+        stake.cover(tasks).await.inspect_err(|_| self.ending.is_complete = true)
     }
 
     fn gather(&mut self, branches: Vec<Branch>) -> Work {

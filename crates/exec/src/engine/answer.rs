@@ -59,6 +59,7 @@ pub(super) async fn answer(
     sink: &mut dyn AnySink,
 ) -> Result<()> {
     let (rows, ops) = planner.last_rows(select).await?;
+    planner.begin_text(&rows).await?;
     let batches = Driver::new(context, &ops, Feed::buffer(context, rows), usize::MAX)?;
     let wants_ids = AtomicBool::new(false);
     let mut pieces = pin!(with_text(context, &select.columns, batches, &wants_ids));

@@ -34,6 +34,8 @@ pub struct Attempt<'a> {
     pub commit: Commit,
     /// Set if `commit` is only a guess.
     pub stake: Option<&'a crate::Stake>,
+    /// That of the wrong guess which this attempt replaces.
+    pub lost_stake: Option<&'a crate::Stake>,
     /// No older than `commit`.
     pub layout: Arc<Layout>,
     /// The replica to use for each of the layout's shards.

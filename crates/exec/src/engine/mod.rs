@@ -11,7 +11,7 @@ mod projection;
 
 use std::sync::Arc;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use hexad_model::Result;
 use hexad_runtime::Env;
 use hexad_scheduler::{Peers, Scheduler};
@@ -23,7 +23,7 @@ pub use self::attempt::{Attempt, Explain, Outcome};
 use self::projection::answer;
 use crate::budget::Limits;
 use crate::dispatch::census::Census;
-use crate::dispatch::{Dispatcher, Ending, Resources};
+use crate::dispatch::{Dispatcher, Ending, Prefetcher, Resources};
 use crate::operator::Federation;
 use crate::physical::ENTRY;
 use crate::planner::{self, Planner, Query};
@@ -97,9 +97,11 @@ impl Engine {
             context.header = Arc::new(Header { dataset, ..Header::clone(&context.header) });
         }
 
+        let prefetcher = attempt.lost_stake.map(Prefetcher::new);
         let mut dispatcher =
             Dispatcher::new(&context, &mut ending, &self.census, layout, overlay, anchor.as_ref());
         dispatcher.stake = attempt.stake;
+        dispatcher.prefetcher = prefetcher.as_ref();
         let (layout, resources) = (
             dispatcher.shard_layout(),
             Resources::new(&self.worker.budget, &self.worker.scheduler, &context.job),
@@ -109,7 +111,14 @@ impl Engine {
         planner.is_for_update = attempt.is_for_update;
         planner.absorb_own_usage()?;
         let explanation = match attempt.explain {
-            Explain::No => answer(&context, &mut planner, &program.select, sink).await.map(|()| None)?,
+            Explain::No => {
+                let prefetch = OptionFuture::from(prefetcher.as_ref().map(|it| Box::pin(it.run(&context))));
+                tokio::select! {
+                    biased;
+                    outcome = answer(&context, &mut planner, &program.select, sink) => outcome.map(|()| None)?,
+                    Some(never) = prefetch => match never {},
+                }
+            }
             Explain::Plan => Some(Box::pin(planner.explain()).await?),
             Explain::Analyze => {
                 let started_at = Instant::now();
@@ -123,6 +132,7 @@ impl Engine {
             false => Vec::new(),
         };
         planner.finish()?;
+        drop(dispatcher);
         ending.is_complete = true;
         anchor.inspect(|anchor| self.constants.remember_anchor(anchor));
         Ok(Outcome { explanation, hidden_failures })

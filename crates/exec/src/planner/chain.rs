@@ -3,7 +3,7 @@
 //! A generated query may have a thousand of them in a row. Recursion would take about 10 KiB of stack for each, so
 //! a chain is walked in two loops: down, to work out what each operator needs of the one below, and then up.
 
-use hexad_model::Result;
+use hexad_model::{Id, Result, Term};
 use hexad_plan::{Formula, Kind, Plan, VarSet};
 use hexad_sparql::Expr;
 
@@ -102,6 +102,11 @@ impl Planner<'_> {
                 if let Expr::Column(from) = formula.expr {
                     return Ok(fragment.assign(*var, Operand::Var(from)));
                 }
+                if let Expr::Constant(term) = &formula.expr
+                    && let Some(id) = self.stored_id(term)
+                {
+                    return Ok(fragment.assign(*var, Operand::Const(id)));
+                }
                 let (fragment, bound) = (self.run_tests(fragment, formula, before).await?, VarSet::of(*var));
                 let fragment = fragment.binds(&bound, &bound.intersection(&plan.certain));
                 Ok(fragment
@@ -109,6 +114,13 @@ impl Planner<'_> {
             }
             _ => unreachable!("it is part of a chain"),
         }
+    }
+
+    /// The id of a `term` that the query's patterns have too, if every replica knows it. No task then has to ask for it.
+    fn stored_id(&self, term: &Term) -> Option<Id> {
+        let id = self.constants[*self.program.constant_numbers.get(term)?];
+        let id = if self.dispatcher.is_placeholder(id) { self.dispatcher.known_anchor_id()? } else { id };
+        id.is_stored().then_some(id)
     }
 
     pub(super) async fn filter(

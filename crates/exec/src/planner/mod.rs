@@ -179,6 +179,11 @@ impl<'a> Planner<'a> {
         Ok((self.received(fragment).await?, summary::final_ops(select)))
     }
 
+    /// Waits until it is time to fetch the text of the last `rows`.
+    pub async fn begin_text(&mut self, rows: &Buffer) -> Result<()> {
+        self.dispatcher.begin_text(rows.rows).await
+    }
+
     /// Ends an attempt that went well.
     pub fn finish(mut self) -> Result<()> {
         self.absorb_own_usage()?;

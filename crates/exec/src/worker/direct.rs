@@ -57,7 +57,8 @@ pub(super) async fn run_with_term(
     let shard = call.header.routes.partition_point(|(shard, _)| shard.end <= placeholder.bucket());
     let find = |snapshot: &Snapshot| {
         let bands = worker.host.bands().at(call.header.commit);
-        Ok((snapshot.ids_of(&term, &bands)?.pop().flatten().unwrap_or(placeholder), snapshot.applied()))
+        let id = snapshot.ids_of(&term, &bands)?.pop().flatten();
+        Ok((id.unwrap_or(placeholder), snapshot.known_by(id.into_iter())))
     };
     let (id, known_by) = worker.read(call.header.target(shard as ShardIndex, call.priority), find).await?;
     found.get_or_init(|| (id, known_by));

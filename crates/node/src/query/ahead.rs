@@ -2,7 +2,8 @@
 //!
 //! Nothing comes of the work until the confirmed commit and layout have turned out to be exactly the guessed ones: no row,
 //! no error, and no blame for a node. Otherwise it starts no further stage, and the query starts again beside it. All that is
-//! left of it is the text that it has brought into the cache (journal/running-ahead.md).
+//! left of it is the text that it has brought into the cache, and the calls that it has planned, which the second run makes all
+//! at once (journal/running-ahead.md).
 
 use std::pin::{Pin, pin};
 use std::time::Duration;

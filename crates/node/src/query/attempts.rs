@@ -40,6 +40,8 @@ pub(super) struct Query<'a> {
     pub stages_so_far: Option<Arc<StagesSoFar>>,
     /// If the first snapshot is a [guess](super::ahead), this says whether that has proved right.
     pub stake: Option<&'a Stake>,
+    /// That of the guess before it, if that was wrong.
+    pub lost_stake: Option<&'a Stake>,
 }
 
 /// The snapshot and the replicas of one attempt.
@@ -228,6 +230,7 @@ impl Query<'_> {
             program: self.program,
             commit,
             stake: self.stake,
+            lost_stake: self.lost_stake.filter(|_| number == 0),
             layout: plan.layout,
             replicas: &plan.replicas,
             on_stall: Box::new(move |stall| _ = stalls.try_send((number, stall))),
@@ -391,6 +394,7 @@ mod tests {
                     job: Arc::new(new_job()),
                     stages_so_far: None,
                     stake: None,
+                    lost_stake: None,
                 };
                 let answer = Box::pin(query.attempts(router, first, || Ok(Export(&query.job, 0)))).await?;
                 Ok::<_, Error>((answer.sink.1, began.elapsed()))

@@ -291,9 +291,17 @@ impl Node {
 
         let asked_at = Instant::now();
         let _under_way = UnderWay::count(&self.queries.under_way);
-        let new_query = |stake| {
+        let new_query = |stake, lost_stake| {
             let job = Arc::new(Job::for_query(estimate.first_class, Instant::now(), deadline, shards));
-            Query { node: self, request, program, job, stages_so_far: stages_so_far.clone(), stake }
+            Query {
+                node: self,
+                request,
+                program,
+                job,
+                stages_so_far: stages_so_far.clone(),
+                stake,
+                lost_stake,
+            }
         };
         let mut point = pin!(maybe_done(async {
             match &confirmed {
@@ -321,8 +329,15 @@ impl Node {
             let (layout, replicas) = (known_layout.clone(), route.replicas.clone());
             let first = Plan { point: guess.point, layout, replicas };
             guessed_work.set(maybe_done(async {
-                self.run_admitted(&new_query(Some(stake)), shape, &estimate, new_router(), first, &new_sink)
-                    .await
+                self.run_admitted(
+                    &new_query(Some(stake), None),
+                    shape,
+                    &estimate,
+                    new_router(),
+                    first,
+                    &new_sink,
+                )
+                .await
             }));
             if let Some(outcome) = ahead::keep_if(is_right, stake, guessed_work.as_mut()).await {
                 return outcome;
@@ -351,7 +366,8 @@ impl Node {
                 _permit = self.admit(request, &estimate, &router, &route, &layout, deadline).await?;
             }
             let first = Plan { point, layout, replicas: route.replicas };
-            self.run_admitted(&new_query(None), shape, &estimate, router, first, &new_sink).await
+            self.run_admitted(&new_query(None, stake.as_ref()), shape, &estimate, router, first, &new_sink)
+                .await
         };
         beside(confirmed_work, pin!(ahead::wind_down(guessed_work))).await
     }
