@@ -7,10 +7,10 @@
 //!   and keep them from noting that commit.
 //! - The [least gap](round_gap) holds for all records. A large cluster always has one, and a smaller one does while
 //!   its reads wait for cores.
-//! - A stream of small, independent writes is [gathered](Pacing) for as long as that makes fewer rounds. Writers that each wait
+//! - A stream of independent writes is [gathered](Pacing) for as long as that makes fewer rounds. Writers that each wait
 //!   for their last answer would only be slowed, so they are found out and left alone (journal/group-commit.md).
 //!
-//! Writers are slowed, and never refused. A record that comes after a quiet spell does not wait.
+//! Writers are slowed, and never refused.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -23,7 +23,9 @@ use crate::record::Record;
 const UNPACED_REPLICAS: usize = 48;
 const GAP_PER_REPLICA: Duration = Duration::from_micros(150);
 /// Replicas that have machines of their own hear of a round side by side. So only those that share one make a gap
-/// that is longer than [`GATHERING`]. A round costs each of them nearly a millisecond (journal/runs/small-clusters.md).
+/// that is longer than this.
+pub(super) const WIDE_GAP: Duration = Duration::from_millis(25);
+/// A round costs each of them nearly a millisecond (journal/runs/small-clusters.md).
 const GAP_PER_REPLICA_OF_A_HOST: Duration = Duration::from_micros(2_500);
 /// With few replicas the rounds cost little, so slowing them much would gain the reads nothing.
 const BUSY_GAP_PER_REPLICA_MAX: Duration = Duration::from_micros(1_500);
@@ -41,16 +43,16 @@ const GAP_PER_READ_DELAY: u32 = 4;
 
 const ROUND_TIME_MAX: Duration = Duration::from_millis(500);
 
-/// The time between rounds while writes are gathered. It is a quarter of what a write may take.
-pub(super) const GATHERING: Duration = Duration::from_millis(25);
+/// The longest that a write waits for others. It is about what a write of some thousand triples takes anyway.
+const GATHERING: Duration = Duration::from_millis(20);
 /// A round costs less than this many writes, so it waits for no more.
 const GATHERED_WRITES_MAX: usize = 8;
-/// It also costs less than this many bytes of them. A stream that has such rounds would save a tenth of its CPU for twice its
-/// wait, and so is not gathered.
-const GATHERED_BYTES_MAX: usize = 48 << 10;
+/// The wait shrinks as the round grows, to nothing at this size. So the writes that are slowest anyway are never held.
+const GATHERED_BYTES_MAX: usize = 128 << 10;
 /// Each wait costs one credit, and one that pays earns this many. So gathering goes on if a third of the waits pay.
 const CREDIT_EARNED: u32 = 3;
-const CREDIT_MAX: u32 = 8;
+const CREDIT_OF_TRIAL: u32 = 4;
+const CREDIT_MAX: u32 = 32;
 /// How long after the credit has run out gathering is tried again. Trials then cost writers under 3% of their time.
 const TRIAL_GAP: Duration = Duration::from_secs(3);
 
@@ -58,9 +60,9 @@ const TRIAL_GAP: Duration = Duration::from_secs(3);
 pub(super) fn round_gap(placement: &Placement, read_delay: Duration) -> Duration {
     let replicas: usize = placement.shards().iter().map(|shard| shard.replicas.len()).sum();
     let mut for_size = GAP_PER_REPLICA * replicas.saturating_sub(UNPACED_REPLICAS) as u32;
-    if for_size > GATHERING {
+    if for_size > WIDE_GAP {
         let hosts = BTreeSet::from_iter(placement.members().iter().map(Member::host)).len();
-        for_size = for_size.min(GATHERING.max(GAP_PER_REPLICA_OF_A_HOST * (replicas / hosts.max(1)) as u32));
+        for_size = for_size.min(WIDE_GAP.max(GAP_PER_REPLICA_OF_A_HOST * (replicas / hosts.max(1)) as u32));
     }
     if read_delay >= CONGESTED_READ_DELAY {
         return read_delay.min(CONGESTED_GAP_PER_REPLICA_MAX * replicas as u32).min(CONGESTED_GAP_MAX);
@@ -77,72 +79,72 @@ pub(super) fn time_for_round(note_time: Duration) -> Duration {
 
 /// Says when the next round is due.
 ///
-/// A wait *pays* if a write joins another in its second half, or fills the round. Writers that wait for their answers all come back in the
-/// first half, and after that nobody comes.
+/// A wait *pays* if a write joins it after half of [`GATHERING`]. Writers that wait for their answers all come back before
+/// that, and then nobody comes. That shows only in a round which waits well beyond the half.
 pub(super) struct Pacing {
     last_round: Instant,
     gap: Duration,
     /// Writes are gathered while there is any.
     credit: u32,
     next_trial: Instant,
-    round: Round,
+    round: Option<Round>,
 }
 
 /// The records that are held for the next round.
-#[derive(Default)]
 struct Round {
+    first_came: Instant,
+    last_came: Instant,
     records: usize,
     bytes: usize,
     is_urgent: bool,
-    is_full: bool,
-    has_waited: bool,
-    has_paid: bool,
+}
+
+impl Round {
+    /// Until when it would wait for more writes.
+    fn gathered_at(&self) -> Instant {
+        let is_full = self.is_urgent || self.records >= GATHERED_WRITES_MAX;
+        let room_bytes = if is_full { 0 } else { GATHERED_BYTES_MAX.saturating_sub(self.bytes) };
+        self.first_came + GATHERING.mul_f64(room_bytes as f64 / GATHERED_BYTES_MAX as f64)
+    }
 }
 
 impl Pacing {
     pub fn new(now: Instant) -> Self {
-        Self { last_round: now, gap: Duration::ZERO, credit: 0, next_trial: now, round: Round::default() }
+        Self { last_round: now, gap: Duration::ZERO, credit: 0, next_trial: now, round: None }
     }
 
     /// Notes that `record` is held. It `has_company` if another is still unanswered, as a lone writer's never is.
     pub fn note_record(&mut self, record: &Record, has_company: bool, now: Instant) {
         // The longer a write that has read something waits, the likelier it is to conflict.
         let is_blind = matches!(record.unwrapped().0, Record::Write(write) if write.reads.is_none());
-        let (round, waited) = (&mut self.round, now - self.last_round);
-        round.bytes += record.size_bytes();
-        if round.bytes >= GATHERED_BYTES_MAX {
-            // One that comes between two trials says nothing of the next.
-            if std::mem::take(&mut self.credit) > 0 {
-                self.next_trial = now + TRIAL_GAP;
-            }
-        } else if is_blind && self.credit == 0 && (has_company || round.records > 0) && now >= self.next_trial
-        {
-            self.credit = CREDIT_EARNED;
+        if is_blind && self.credit == 0 && (has_company || self.round.is_some()) && now >= self.next_trial {
+            self.credit = CREDIT_OF_TRIAL;
         }
-        round.has_waited |= waited < GATHERING;
+        let empty = Round { first_came: now, last_came: now, records: 0, bytes: 0, is_urgent: false };
+        let round = self.round.get_or_insert(empty);
+        round.last_came = now;
         round.records += 1;
-        round.is_full = round.records >= GATHERED_WRITES_MAX;
-        round.has_paid |= round.records > 1 && (round.is_full || waited >= GATHERING / 2);
+        round.bytes += record.size_bytes();
         round.is_urgent |= !is_blind;
-    }
-
-    fn is_gathering(&self) -> bool {
-        self.credit > 0 && !self.round.is_urgent
     }
 
     /// When the records that are held should be proposed. That is at least `after` the last round.
     pub fn due(&self, after: Duration) -> Instant {
-        let gathering = if self.is_gathering() && !self.round.is_full { GATHERING } else { Duration::ZERO };
-        self.last_round + self.gap.max(gathering).max(after)
+        let earliest = self.last_round + self.gap.max(after);
+        let gathered = self.round.as_ref().filter(|_| self.credit > 0);
+        gathered.map_or(earliest, |round| round.gathered_at().max(earliest))
     }
 
     /// Notes that they have been. The next round comes after `gap` at the earliest.
     pub fn note_round(&mut self, gap: Duration, now: Instant) {
-        if self.is_gathering() && self.round.has_waited {
-            self.credit = CREDIT_MAX.min(self.credit - 1 + CREDIT_EARNED * u32::from(self.round.has_paid));
-            self.next_trial = now + TRIAL_GAP;
+        if let Some(round) = self.round.take().filter(|_| self.credit > 0) {
+            let has_paid = round.last_came - round.first_came >= GATHERING / 2;
+            if has_paid || round.gathered_at() - round.first_came >= GATHERING * 2 / 3 {
+                self.credit = CREDIT_MAX.min(self.credit - 1 + CREDIT_EARNED * u32::from(has_paid));
+                self.next_trial = now + TRIAL_GAP;
+            }
         }
-        (self.last_round, self.gap, self.round) = (now, gap, Round::default());
+        (self.last_round, self.gap) = (now, gap);
     }
 }
 
@@ -191,12 +193,16 @@ mod tests {
     }
 
     #[test]
-    fn a_stream_of_large_writes_is_seldom_held() {
-        let mut write = Write::default();
-        write.terms.push(hexad_model::TermRef::from_encoded(&"<".repeat(GATHERED_BYTES_MAX / 2)));
+    fn the_larger_the_writes_of_a_stream_are_the_less_they_wait() {
         let comes = |ms: u32| xxhash_rust::xxh3::xxh3_64(&ms.to_le_bytes()).is_multiple_of(10);
-        let (rounds, writes, _) = run(&Record::Write(write), 0, comes);
-        assert!(rounds > writes * 99 / 100, "{rounds} {writes}");
+        let [medium, large] = [GATHERED_BYTES_MAX / 10, GATHERED_BYTES_MAX].map(|bytes| {
+            let mut write = Write::default();
+            write.terms.push(hexad_model::TermRef::from_encoded(&"<".repeat(bytes)));
+            run(&Record::Write(write), 0, comes)
+        });
+        let (rounds, writes, longest) = medium;
+        assert!(rounds < writes * 2 / 3 && MILLISECOND * longest <= GATHERING * 9 / 10, "{medium:?}");
+        assert_eq!(large, (large.1, large.1, 0));
     }
 
     #[test]
@@ -232,6 +238,6 @@ mod tests {
         let congested = [4, 32, 512].map(|nodes| gap_at(nodes, 1, Duration::from_millis(400)).as_millis());
         assert_eq!(congested, [24, 192, 250]);
         let gap = |nodes, nodes_per_host| gap_at(nodes, nodes_per_host, Duration::ZERO);
-        assert_eq!([gap(32, 1), gap(512, 1), gap(1024, 32)], [Duration::ZERO, GATHERING, GAP_MAX]);
+        assert_eq!([gap(32, 1), gap(512, 1), gap(1024, 32)], [Duration::ZERO, WIDE_GAP, GAP_MAX]);
     }
 }

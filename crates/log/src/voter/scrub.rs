@@ -16,7 +16,7 @@ const SCRUB_INTERVAL: Duration = Duration::from_secs(20);
 /// After each read, of at most about 256 KiB. That makes 4 MiB a second.
 const SCRUB_PAUSE: Duration = Duration::from_micros(62_500);
 /// A log that has committed nothing for this long is idle, and not merely between two rounds.
-const IDLE_AFTER: Duration = super::pacing::GATHERING.saturating_mul(2);
+const IDLE_AFTER: Duration = super::pacing::WIDE_GAP.saturating_mul(2);
 /// A busy log's file of the commit index is no older than this.
 const BUSY_NOTE_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_GAP: Duration = Duration::from_secs(1);
