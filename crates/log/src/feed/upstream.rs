@@ -46,8 +46,8 @@ pub(super) struct Upstream {
     is_current: bool,
     /// Whether it asks with [`FetchKept`].
     pub takes_kept: bool,
-    /// The sources, best first, and the layout version that they follow from.
-    ranking: (Commit, Vec<Source>),
+    /// The sources, best first, and the layout version and the leader that they follow from.
+    ranking: ((Commit, Option<NodeId>), Vec<Source>),
     /// Sources that are asked last, each until its task has seen it catch up.
     left: Vec<(Source, Task<()>)>,
     patience: Patience,
@@ -63,7 +63,7 @@ impl Upstream {
             is_relay: false,
             is_current: false,
             takes_kept: false,
-            ranking: (0, Vec::new()),
+            ranking: Default::default(),
             left: Vec::new(),
             patience: Patience::of_replica(),
             may_subscribe: false,
@@ -224,16 +224,19 @@ impl Upstream {
         sources
     }
 
-    /// This node's own voter; a relay; a voter of this zone; any voter.
+    /// This node's own voter; a relay; a voter of this zone; any voter. Every request waits for the leader, so it is the last
+    /// of its zone.
     fn rank(&mut self, shared: &Shared) {
         let layout = shared.layouts.current();
-        if self.ranking.0 == layout.version {
+        let leader = shared.leader().map(|(leader, _)| leader).or(self.ranking.0.1);
+        if self.ranking.0 == (layout.version, leader) {
             return;
         }
         let (me, placement) = (shared.env.node, &layout.placement);
         let mut voters = shared.layouts.voters();
         shared.env.random.shuffle(&mut voters);
-        voters.sort_by_key(|&voter| (voter != me, placement.zone_of(voter) != placement.zone_of(me)));
+        let is_far = |voter| placement.zone_of(voter) != placement.zone_of(me);
+        voters.sort_by_key(|&voter| (voter != me, is_far(voter), Some(voter) == leader));
         let replicas: usize = placement.shards().iter().map(|shard| shard.replicas.len()).sum();
         let wants_relay =
             !self.is_relay && replicas > shared.config.direct_feeds_max && !voters.contains(&me);
@@ -241,7 +244,7 @@ impl Upstream {
         let group = groups.into_iter().flatten().find(|group| group.buckets.covers(self.range));
         let relay = group.and_then(|group| Some(Source { node: group.relay?, group: Some(group.buckets) }));
         let voters = voters.into_iter().map(|node| Source { node, group: None });
-        self.ranking = (layout.version, relay.into_iter().chain(voters).collect());
+        self.ranking = ((layout.version, leader), relay.into_iter().chain(voters).collect());
     }
 }
 

@@ -171,6 +171,32 @@ fn no_node_of_a_large_cluster_serves_more_than_a_few_others() {
 }
 
 #[test]
+fn a_leader_feeds_nobody_while_its_zone_has_another_voter() {
+    for nodes in [36, 99] {
+        sim::run(1, async |world| {
+            let cluster = Cluster::start_with(world, LogConfig::new(placement(nodes, 6)), 128 << 20).await;
+            let mut replicas = follow_everywhere(&cluster);
+            for _ in 0..3 {
+                sleep(5 * SECOND).await;
+                let leader = cluster.leader();
+                let sent = || cluster.nodes[&leader].0.net.traffic().messages_sent;
+                let (before, began) = (sent(), Instant::now());
+                for number in 0..100 {
+                    let commit = cluster.write(leader, insert(number)).await;
+                    for replica in &mut replicas {
+                        replica.wait_for(|&through| through >= commit).await.unwrap();
+                    }
+                }
+                // Five followers get each entry, its commit, and a heartbeat every 50 ms.
+                let of_raft = 5 * (2 * 100 + began.elapsed().as_millis() as u64 / 50);
+                assert!(sent() - before < of_raft + 90, "{} messages, {of_raft} of Raft", sent() - before);
+                cluster.log(leader).resign();
+            }
+        });
+    }
+}
+
+#[test]
 fn a_wanted_commit_gets_past_a_frozen_relay() {
     sim::run(1, async |world| {
         let cluster = Cluster::start(world, 75, 3).await;
