@@ -40,6 +40,8 @@ struct Simulated {
     slowness: u32,
     /// Time that has been used and not yet waited for, because timers count whole milliseconds.
     owed: Duration,
+    /// The share of its time that the host is said to take.
+    steal: f64,
 }
 
 impl Cpu {
@@ -49,6 +51,14 @@ impl Cpu {
 
     pub(crate) fn set_slowness(&self, slowness: u32) {
         self.0.as_ref().expect("only a simulation sets the speed").lock().slowness = slowness;
+    }
+
+    pub(crate) fn set_steal(&self, share: f64) {
+        self.0.as_ref().expect("only a simulation sets the steal").lock().steal = share;
+    }
+
+    pub(crate) fn simulated_steal(&self) -> Option<f64> {
+        self.0.as_ref().map(|simulated| simulated.lock().steal)
     }
 
     /// How many threads should compute at once. It must be called on an ordinary thread.

@@ -98,7 +98,7 @@ pub(crate) struct Shared {
     /// See [`Log::stand_down`].
     pub has_stood_down: AtomicBool,
     /// How late the timers of this node's voter have lately fired, on average.
-    pub lateness: Mutex<Duration>,
+    pub lateness: Mutex<voter::Lateness>,
     pub relays: Relays,
     pub inboxes: Inboxes,
     pub tick_room: TickRoom,

@@ -4,6 +4,9 @@
 //! Each voter therefore measures how late its timers fire, which is also how long a message waits for it. Only the contrast
 //! with another voter counts, since a new leader is no help if all are as busy.
 //!
+//! A virtual machine's host may take its cores for a third of the time, and most timers are still punctual. They cannot tell
+//! that from bursts of work, which would follow the lead. But the kernel can, so the time that it counts as stolen is lateness too.
+//!
 //! Leading is work too, and a leader that is late for that reason would only pass its lateness on. So after each change of
 //! leader the voters look at how much it has relieved the old one. The next must be well beyond that.
 
@@ -12,7 +15,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use hexad_model::NodeId;
-use hexad_runtime::{Message, TrafficClass};
+use hexad_runtime::{Message, StealMeter, TrafficClass};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -24,6 +27,11 @@ use crate::client::Shared;
 const SAMPLES: usize = 31;
 /// An idle process is late by 1 ms, which is the timers' grain. One that runs for 2 ms in every 40 is late by 19.
 const LATE: Duration = Duration::from_millis(6);
+/// The host's share is read after this many timers, or each half second, and those of three seconds are kept.
+const SAMPLES_PER_READING: usize = 10;
+const READINGS: usize = 6;
+/// A host takes the cores for about this long at a time, so one that takes an eighth makes a voter late (journal/a-stolen-leader.md).
+const STOLEN_SPELL: Duration = Duration::from_millis(50);
 /// The leader must be this many times as late as its successor.
 const CONTRAST: u32 = 4;
 /// How often a leader that is late looks for one, and how long it waits for answers.
@@ -35,6 +43,15 @@ const RELIEF_MARGIN: u32 = 2;
 const RELIEF_HALF_LIFE: Duration = Duration::from_secs(600);
 /// One that has led punctually for this long, and is then late for as long without a break, gives way whatever the relief.
 const PROOF_TIME: Duration = Duration::from_secs(10);
+
+/// The voters read their hosts' shares at different moments. One figure would show a contrast whenever all shares change at once.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Lateness {
+    /// With the least of the readings. A leader judges itself by this.
+    lasting: Duration,
+    /// With the greatest of their later half. It is what the others are told.
+    recent: Duration,
+}
 
 /// By how much old leaders have lately become more punctual on losing the lead, and when that was seen.
 #[derive(Default)]
@@ -64,7 +81,7 @@ impl Message for AskLateness {
 
 pub(super) fn serve(shared: &Arc<Shared>) {
     let node = shared.clone();
-    shared.env.net.handle(move |_, AskLateness| std::future::ready(Ok(*node.lateness.lock())));
+    shared.env.net.handle(move |_, AskLateness| std::future::ready(Ok(node.lateness.lock().recent)));
 }
 
 async fn ask(shared: &Shared, node: NodeId) -> Option<Duration> {
@@ -73,13 +90,22 @@ async fn ask(shared: &Shared, node: NodeId) -> Option<Duration> {
 
 pub(super) async fn measure(shared: Arc<Shared>) {
     let mut samples = [Duration::ZERO; SAMPLES];
+    let (mut steal, mut stolen) = (StealMeter::default(), [Duration::ZERO; READINGS]);
     // Regular timers would fall into step with a process that is stopped regularly, and then all be punctual.
-    for (millis, slot) in [29, 47, 71, 37, 61, 53].into_iter().cycle().zip((0..SAMPLES).cycle()) {
+    for (number, millis) in [29, 47, 71, 37, 61, 53].into_iter().cycle().enumerate() {
         let due = Instant::now() + Duration::from_millis(millis);
         sleep_until(due).await;
-        samples[slot] = due.elapsed();
+        samples[number % SAMPLES] = due.elapsed();
+        if number.is_multiple_of(SAMPLES_PER_READING) {
+            stolen.rotate_right(1);
+            stolen[0] = STOLEN_SPELL.mul_f64(steal.read(&shared.env.cpu));
+        }
         let mut sorted = samples;
-        *shared.lateness.lock() = *sorted.select_nth_unstable(SAMPLES / 2).1;
+        let of_timers = *sorted.select_nth_unstable(SAMPLES / 2).1;
+        *shared.lateness.lock() = Lateness {
+            lasting: stolen.into_iter().fold(Duration::MAX, Duration::min).max(of_timers),
+            recent: stolen.into_iter().take(READINGS / 2).fold(of_timers, Duration::max),
+        };
     }
 }
 
@@ -107,7 +133,7 @@ async fn give_way_when_late(shared: &Shared, mut voter: Handle, relief: &Relief)
         // Until then it is not known what has come of the last change.
         sleep(RELIEVED_AFTER + LOOK_INTERVAL).await;
         while voter.view.borrow().leads.is_some() {
-            let own = *shared.lateness.lock();
+            let own = shared.lateness.lock().lasting;
             *(if own < LATE { &mut punctual_at } else { &mut late_at }) = Instant::now();
             has_led_punctually |= late_at.elapsed() >= PROOF_TIME;
             let has_slowed = has_led_punctually && punctual_at.elapsed() >= PROOF_TIME;
@@ -124,7 +150,7 @@ async fn offer_lead(shared: &Shared, voter: &Handle, own: Duration) {
     let answers = join_all(shared.layouts.voters().into_iter().map(if_punctual)).await;
     let punctual = Vec::from_iter(answers.into_iter().flatten());
     // The answers are newer than `own`. If what slowed all the voters has ended meanwhile, this one is punctual too.
-    if !punctual.is_empty() && *shared.lateness.lock() >= LATE {
+    if !punctual.is_empty() && shared.lateness.lock().lasting >= LATE {
         tracing::warn!(
             "this process waits {own:.0?} for a core, so it offers the lead to nodes {punctual:?}"
         );

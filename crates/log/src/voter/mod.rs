@@ -59,6 +59,7 @@ use tokio::time::{Instant, MissedTickBehavior, sleep_until};
 use self::abstention::Abstention;
 use self::acknowledgement::Heard;
 use self::election::{ELECTION_TICKS_MAX, Elections};
+pub(crate) use self::lateness::Lateness;
 use self::leader::{Leader, Request};
 pub(crate) use self::lifecycle::start;
 pub(crate) use self::lost_members::declare_lost;

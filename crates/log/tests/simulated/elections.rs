@@ -168,6 +168,32 @@ fn bursts_of_work_do_not_move_the_lead() {
 }
 
 #[test]
+fn a_leader_whose_host_keeps_taking_its_cores_hands_over_to_a_voter_whose_host_does_not() {
+    for seed in sim::seeds(0..6) {
+        sim::run(seed, async |world| {
+            let cluster = start_six(world, 6).await;
+            let (first, term) = (cluster.leader(), cluster.log(0).status().term);
+            let spared = (first + 1 + seed as NodeId % 5) % 6;
+            let steal = |share: f64, spares: bool| {
+                let nodes = cluster.ids().into_iter().filter(|&node| !(spares && node == spared));
+                nodes.for_each(|node| cluster.world.set_steal(node, share));
+            };
+            // Neither a short spell, nor one that all voters have, is a reason.
+            for (time, spares) in [(SECOND * 3 / 2, true), (20 * SECOND, false)] {
+                steal(0.3, spares);
+                sleep(time).await;
+                steal(0.0, false);
+                sleep(5 * SECOND).await;
+                assert_eq!(cluster.log(0).status().term, term, "seed {seed}");
+            }
+            steal(0.3, true);
+            sleep(30 * SECOND).await;
+            assert_eq!((cluster.leader(), cluster.log(0).status().term), (spared, term + 1), "seed {seed}");
+        });
+    }
+}
+
+#[test]
 fn a_slow_leader_is_replaced_although_the_last_one_recovered_as_it_handed_over() {
     sim::run(1, async |world| {
         let cluster = start_six(world, 6).await;

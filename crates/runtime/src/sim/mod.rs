@@ -176,6 +176,11 @@ impl World {
         self.0.machines.lock().running[&node].cpu.set_slowness(slowness);
     }
 
+    /// From now on the running process is told that its host takes this `share` of the time. That alone stops nothing.
+    pub fn set_steal(&self, node: NodeId, share: f64) {
+        self.0.machines.lock().running[&node].cpu.set_steal(share);
+    }
+
     pub fn disk(&self, node: NodeId) -> SimDisk {
         let mut machines = self.0.machines.lock();
         machines.disks.entry(node).or_insert_with(|| SimDisk::new(self.0.random.fork())).clone()
