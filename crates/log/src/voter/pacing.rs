@@ -4,7 +4,7 @@
 //! a second, that is more than the writes themselves cost. So there are three reasons to wait:
 //!
 //! - A round [waits for the last](time_for_round) to be noted. Sent sooner, its entries would only queue at the same disks,
-//!   and keep them from noting that commit.
+//!   and keep them from noting that commit. A large one starts sooner, by the time that it takes to reach them.
 //! - The [least gap](round_gap) holds for all records. A large cluster always has one, and a smaller one does while
 //!   its reads wait for cores.
 //! - A stream of independent writes is [gathered](Pacing) for as long as that makes fewer rounds. Writers that each wait
@@ -42,6 +42,8 @@ const USUAL_READ_DELAY: Duration = Duration::from_millis(5);
 const GAP_PER_READ_DELAY: u32 = 4;
 
 const ROUND_TIME_MAX: Duration = Duration::from_millis(500);
+/// About what it takes to check a KiB of records, to encode it, and to send it to the followers.
+const WORK_PER_KIB: Duration = Duration::from_micros(16);
 
 /// The longest that a write waits for others. It is about what a write of some thousand triples takes anyway.
 const GATHERING: Duration = Duration::from_millis(20);
@@ -128,9 +130,10 @@ impl Pacing {
         round.is_urgent |= !is_blind;
     }
 
-    /// When the records that are held should be proposed. That is at least `after` the last round.
+    /// When the records that are held should be proposed, so that they reach the disks at least `after` the last round.
     pub fn due(&self, after: Duration) -> Instant {
-        let earliest = self.last_round + self.gap.max(after);
+        let work = WORK_PER_KIB * self.round.as_ref().map_or(0, |round| round.bytes >> 10) as u32;
+        let earliest = self.last_round + self.gap.max(after.saturating_sub(work));
         let gathered = self.round.as_ref().filter(|_| self.credit > 0);
         gathered.map_or(earliest, |round| round.gathered_at().max(earliest))
     }
@@ -203,6 +206,16 @@ mod tests {
         let (rounds, writes, longest) = medium;
         assert!(rounds < writes * 2 / 3 && MILLISECOND * longest <= GATHERING * 9 / 10, "{medium:?}");
         assert_eq!(large, (large.1, large.1, 0));
+    }
+
+    #[test]
+    fn a_large_round_overlaps_the_last_unless_syncs_take_longer_than_its_work() {
+        let (start, mut write) = (Instant::now(), Write::default());
+        write.terms.push(hexad_model::TermRef::from_encoded(&"<".repeat(500 << 10)));
+        let mut pacing = Pacing::new(start);
+        pacing.note_record(&Record::Write(write), true, start);
+        let wait = |note_ms| (pacing.due(time_for_round(MILLISECOND * note_ms)) - start).as_millis();
+        assert_eq!([wait(2), wait(60)], [0, 172]);
     }
 
     #[test]
