@@ -88,6 +88,62 @@ On a quiet machine with 32 cores, `scripts/bulk-times HEXAD writes 5M` then gave
 
 A round that several writes fill now counts as having paid. Otherwise only the unlucky rounds would be judged, and gathering would turn itself off.
 
+## Gathering from the first write
+
+**Problem.** At 14e1b461 the main job's writes cost [16 to 18% more CPU](runs/six-nodes-at-0.3.0.md) than at 7c73128f, and their peak was up to 15% lower.
+
+**The CPU went into rounds, and nothing else had grown.** [Gathering had been turned off](syncs-in-sequence.md#gathering) for streams with large writes, so the main job made 70 to 80 rounds a second in place of 46.
+In a profile of its writes alone, the log's threads took 36% and noting shown commits 3%, with 20,000 context switches a second. Merges took 12%, memtables 10%, flushes 6%, and parsing 3%.
+
+The old rule waited until 25 ms after the last round. That holds a write longest when it follows a large one, and misses a burst that comes after a pause. These are from a model of the leader, with the benchmark's sizes, and with its timetable or Poisson arrivals.
+
+| a round waits | rounds a second | median, ms | p99 |
+| --- | --- | --- | --- |
+| not at all, as at 14e1b461 | 77; 90 | 8; 8 | 20; 22 |
+| until 25 ms after the last, or for 300 triples, as at 7c73128f | 51; 58 | 10; 13 | 23; 30 |
+| the same, or for 1,500 | 38; 46 | 16; 17 | 33; 32 |
+| for 12 ms after its first write, or for 1,500 triples | 36; 50 | 17; 17 | 23; 23 |
+| **for 20 ms after its first write, less 1 ms for each 100 triples** | 34; 45 | 16; 17 | 24; 26 |
+
+The slowest 1% are the largest writes. So a wait that shrinks with the round's size hardly moves the p99. The fixed 12 ms would have given a stream of tiny writes 65 rounds a second in place of 40.
+In the model, two to sixteen clients that wait for their answers lose up to 10%.
+
+At first a round was judged only if it had waited for two thirds of the time. A late write often ends the wait just before that, so the rounds that paid were left out, and gathering turned itself off for writes of middling size.
+
+| six nodes on 6 busy cores, 10 million triples, twice in turn | 5c7501b7 | gathered |
+| --- | --- | --- |
+| rounds a second | 78, 82 | 35, 35 |
+| cores for 50,000 triples/s | 1.44, 1.39 | **1.06, 1.06** |
+
+| six nodes on 16 quiet cores, 30 million triples, no LTO, three times in turn | 7c73128f | gathered |
+| --- | --- | --- |
+| cores for the writes alone | 1.40, 1.32, 1.28 | **1.30, 1.32, 1.17** |
+| their median, ms | 16.5, 16.8, 16.1 | **19.7, 19.8, 19.0** |
+| their p99 | 37, 37, 37 | 32, 33, 29 |
+| cores for the main job | 2.56, 2.52, 2.40 | 2.66, 2.49, 2.34 |
+| its writes' p99 | 38, 38, 40 | 35, 33, **85** |
+| peak writes, thousand triples/s | 621, 610, 589 | 569, 561, 606 |
+
+The steps took 8 to 12 s, and no checked answer was wrong. The 85 ms were not traced. **The price against 14e1b461 is about 10 ms on a typical write of a stream.**
+
+**The peak was lost to the wait for the last round.** Its 32 clients wait for their answers, and a round of theirs takes the leader milliseconds to check and send. That began only once the last round was noted.
+
+| peak writes on 10 million triples, three times in turn | thousand triples/s | p99, ms |
+| --- | --- | --- |
+| a round waits for the last | 540, 575, 605 | 61, 69, 55 |
+| **it does not** | 609, 586, 620 | 50, 56, 45 |
+| it does, with two control threads | 585, 566, 601 | 61, 62, 53 |
+
+With slow disks the wait still pays, so a round now starts sooner by the time of its own work, at 16 µs for each KiB.
+
+| not built | why |
+| --- | --- |
+| Sending the next entries with the last commit, so that one note serves both. | A round takes three syncs in place of five, but rounds come as much oftener, and a write needs two. |
+| Having only four of six voters note a commit at once. | It saves a ninth of the syncs, but a write then waits for the slowest of four. |
+| Noting shown commits ahead only for queries. | With half the rounds, that is about 1% of writes alone, and nothing beside queries. |
+
+**What stands in the way.** A round still costs six voters 36 syncs, and each has a fault that needs it. The rest has no peak: no function of ours takes over 3%.
+
 ## Memtables
 
 The commits of one tick now make one memtable, and SOP and OSP are derived for their first reader instead of being merged seven times. The two were measured together:
