@@ -40,6 +40,9 @@ The tenth that they take off the busiest node's CPU is work on rows, and would b
 
 **Handing a busy node's clients to others** was tried at its best, by sending no query to the small bands' nodes among 133. That took 12 to 15% off them, before any cost of forwarding. It was not built.
 
+**Literals only on the three large bands,** which have 79% of the shards, did a little: with four seeds, the busiest node had 9% less CPU, and a query 3% fewer messages in both mixes. A shard of proteins was a third smaller, and so would be copied sooner.
+But the fullest disk went from 1.17 to 1.26 times the mean, and a load or a search of all text would have only those nodes. The large bands are the ones that do not fit in memory, which one machine cannot price. It was not built.
+
 ## Bands end where shards end
 
 The busiest shard was nearly always the one with the last of the proteins and seven buckets of genes. A sliver of a band takes most of the calls that a whole shard of it does.
@@ -53,3 +56,33 @@ So `hexad cluster bands` now moves each border to the nearest end of a shard, un
 | on the busiest node, µs | 222, 232, 261 | 217, 234, 246 |
 
 It is a small gain, of about 5% of the tasks, and it costs nothing. The main mix has 2% fewer messages. A wider cluster has as many borders among more shards, so its total gains less.
+
+## Extras come sooner
+
+Only further replicas divide a shard's calls, and [extras](extra-replicas.md) are those. They were begun from waits of 500 ms a second, which a formula had put at two thirds of a node's capacity.
+But the scheduler counts only the waits of jobs that it has been given, and most of a busy node's queue is in its sockets. On quiet cores a node at 55 to 60% reported 20 to 100 ms, and 500 only once it was full.
+So a shard had to be overloaded for as long as two copies take, which is seven minutes at the full size.
+
+The limit is now **100 ms, on average over the shard's nodes.** With the lower limit, one starved machine would otherwise begin three copies, although queries go round it. It now takes 300 ms to do that alone.
+
+`scripts/busy-shards --kill --warm-up 15 --seconds 4 --rates 4500 5300 6200 7200 8400 9800`: 21 nodes with a quiet core each, of which the busiest is killed after the first rate. One build ran with both limits in turn, on the new seeds 611, 612 and 613.
+No query failed, and none of the about 2,000 checked answers of each step was wrong.
+
+| | 500 | 100 |
+| --- | --- | --- |
+| p99 at 5,300/s, ms | 25, 21, 40 | 12, 21, 16 |
+| p99 at 6,200/s, ms | **219, 202, 366** | **32, 43, 19** |
+| the top rate with a p99 under 250 ms | 6,200, 9,800, 5,300 | 9,800 in all, the highest that was tried |
+| the rate at which the first extras were there | 6,200, 6,200, none | 6,200, 6,200, 4,500 |
+
+Extras take the busiest node from 1.6 times the mean to under 1.1, and the top rate from about 6,000 to over 9,800, with a node dead. The limit only decides whether they come before the overload or in it.
+**A copy takes under a second here.** With 10 GB they help a load that has lasted or grown over many minutes, and do nothing for a test of one minute. On a busy machine, three more pairs of runs gave 3,000, 2,500 and 3,600 against 4,300, 2,500 and 3,600, which says little.
+
+On that busy machine, 33 nodes under a third of the main job and its writes, which is the share that each of 99 has, reported at most 20 ms, and began no extra.
+
+A limit of about 40 would keep room for the loss of a replica on quiet cores. But on a machine that was three times oversubscribed, nodes at 27% reported 35 to 350 ms, and real machines lie in between. The waits have not been read on those.
+
+## What stands in the way
+
+- **5,000/s at the full size needs the hot band's extras to be there already.** Its sound shards were at 45 to 65% at 3,000/s on 99 machines, so even without a weak machine it fills below that. Sixty copies of 10 GB take minutes, and nothing but traffic says which band will need them.
+- Otherwise only a cheaper call helps. Sending takes most of such a node's time.

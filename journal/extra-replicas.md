@@ -60,7 +60,7 @@ But that took 90 s, and the run showed four faults, whose remedies it did not me
 | Only whole morsels were counted, up to 20 ms a task. That was a fifteenth of the nodes' CPU, and missed the shard that filled when a zone was cut off. | A job's whole time counts, up to 100 ms. |
 | Each full replica lent two copies at once, at 75 MB/s in all. | An extra borrows from the shard's ready extras first. The first ones still come from a busy node. |
 
-`scripts/busy-shards` compares the top rate with and without extras, on nodes that each have their own core. It has not been run.
+`scripts/busy-shards` compares the top rate with and without extras, on nodes that each have their own core. [Its figures](a-band-that-fills.md#extras-come-sooner) came later.
 
 **A slow node needs no extra,** since its callers [shun it](hedged-calls.md). With `scripts/stragglers` on 48 nodes and six quiet cores, at 200 varied queries/s without writes, three slowed nodes took the p99 from 26, 20 and 21 ms to 45, 27 and 29.
 In the warm-up, just after the load, a typical query took 1.9 s and twelve failed. That was not traced. A run on 99 nodes with writes said nothing, since a shared disk made its calm phases the slower ones.

@@ -26,7 +26,7 @@ If it would fit at rest, the leader waits, but only for the three minutes: a ret
 ## Extras
 
 Work was the wrong measure, since a node with twice its share of little work is idle. The scheduler now adds up how long jobs wait for a core, in its own queues or the kernel's, and a node reports the median of nine samples.
-The limit is 500 ms a second for each core. By the formula for a queue with random arrivals, two cores reach that at about two thirds of their capacity. **It has not been tuned on real machines.**
+The limit is 500 ms a second for each core. By the formula for a queue with random arrivals, two cores reach that at about two thirds of their capacity. That was wrong, and [the limit is now 100](a-band-that-fills.md#extras-come-sooner).
 The wait must have lasted for as long as the copy will take at the pace of a busy lender. That is the rule for renting or buying: it costs at most twice what foresight would.
 
 The price is that a lasting overload is relieved after two copies' time and not one, about seven minutes for 10 GB. A cluster whose queries hardly wait gets no extras, although they once took a p99 from 377 to 241 ms at 1,000 queries a second.

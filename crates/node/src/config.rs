@@ -68,8 +68,8 @@ pub struct Settings {
     pub shard_bytes_max: u64,
     /// A shard gets extra replicas only if queries give its node this many milliseconds of work a second. 0 allows none.
     pub extra_replicas_from_ms: u32,
-    /// And only once queries have waited for each of that node's cores for this many milliseconds a second, for as long as a
-    /// copy of the shard takes. With 0, the work alone decides.
+    /// And only once queries have waited for the average core of the shard's nodes for this many milliseconds a second, for as long
+    /// as a copy of the shard takes. With 0, the work alone decides.
     pub extra_replicas_from_waits_ms: u32,
     /// That work is averaged over about this long. An extra replica goes when forty times as long has not needed it.
     #[serde(with = "humantime_serde")]
@@ -122,7 +122,7 @@ impl Default for Settings {
             voters_max: 6,
             shard_bytes_max: 64 << 30,
             extra_replicas_from_ms: 20,
-            extra_replicas_from_waits_ms: 500,
+            extra_replicas_from_waits_ms: 100,
             demand_window: Duration::from_secs(15),
             piece_bytes_min: hexad_store::PIECE_BYTES_MIN,
             copy_bytes_per_second: 256 << 20,

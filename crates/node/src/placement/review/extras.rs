@@ -46,7 +46,7 @@ const HOST_WAITS_MS_MAX: u32 = 250;
 pub struct ExtraRules {
     /// The least demand on a node for which its shards get extra replicas.
     pub busy_from: f64,
-    /// And the least [waits](NodeStatus::core_waits_ms).
+    /// And the least [waits](NodeStatus::core_waits_ms), on average over the shard's nodes.
     pub waits_from_ms: u32,
     /// The pace of a copy from a busy node.
     pub copy_bytes_per_second: u64,
@@ -176,6 +176,7 @@ impl Work {
 
 impl Review<'_> {
     /// The shards that have a good part of the work of a node which has more than its share, and whose queries wait for cores.
+    /// The waits of a shard's nodes are averaged. Queries go round a single slow one, so that matters once the others wait too.
     pub(super) fn overloaded_shards(&self, draft: &Draft) -> Vec<ShardId> {
         let statuses = Vec::from_iter(draft.members.keys().filter_map(|&node| self.status(node)));
         // A purge is done only when it finds no copy under way, so an overload counts from its end.
@@ -186,14 +187,19 @@ impl Review<'_> {
         let work =
             |it: &NodeStatus| it.replicas.iter().map(|held| f64::from(held.demand.recent)).sum::<f64>();
         let mean = statuses.iter().map(|it| work(it)).sum::<f64>() / statuses.len() as f64;
-        let is_overloaded = |it: &&NodeStatus| {
-            it.core_waits_ms >= rules.waits_from_ms && work(it) > rules.busy_from.max(CALM_TIMES * mean)
-        };
-        let busiest = statuses.into_iter().filter(is_overloaded).flat_map(|status| {
+        let mut holders = BTreeMap::<ShardId, Vec<&NodeStatus>>::new();
+        for status in statuses {
             let least = work(status) / status.replicas.len() as f64 / 2.0;
-            status.replicas.iter().filter(move |it| f64::from(it.demand.recent) >= least).map(|it| it.shard)
+            for held in status.replicas.iter().filter(|it| f64::from(it.demand.recent) >= least) {
+                holders.entry(held.shard).or_default().push(status);
+            }
+        }
+        holders.retain(|_, nodes| {
+            let waits_ms: u64 = nodes.iter().map(|it| u64::from(it.core_waits_ms)).sum();
+            waits_ms >= u64::from(rules.waits_from_ms) * nodes.len() as u64
+                && nodes.iter().any(|it| work(it) > rules.busy_from.max(CALM_TIMES * mean))
         });
-        busiest.collect()
+        holders.into_keys().collect()
     }
 
     /// It comes after all else, which knows nothing of extras.

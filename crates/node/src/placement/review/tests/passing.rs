@@ -107,3 +107,18 @@ fn an_extra_is_begun_once_queries_have_waited_for_as_long_as_its_copy_takes() {
     assert_eq!(begun_after(rules, 600, 0, true), None);
     assert_eq!(begun_after(ExtraRules { is_erasing: true, ..rules }, 600, 0, false), None);
 }
+
+#[test]
+fn the_waits_of_one_slow_node_count_for_its_part_of_the_shard() {
+    let model = Model { demands: vec![[900_000; 2]], ..on_disks_of(9000) };
+    let rules = ExtraRules { waits_from_ms: 100, copy_bytes_per_second: 8 * MIB, ..EXTRA_RULES };
+    let holders = Vec::from_iter(model.placement.shards()[0].serving());
+    let is_begun = |waits_ms: [u32; 3]| {
+        let say = |_, status: &mut NodeStatus| {
+            status.core_waits_ms =
+                holders.iter().position(|&it| it == status.id).map_or(0, |it| waits_ms[it]);
+        };
+        first_change(&model, rules, say).is_some()
+    };
+    assert_eq!([[250, 10, 10], [250, 40, 40], [100, 100, 100]].map(is_begun), [false, true, true]);
+}
