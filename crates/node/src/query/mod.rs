@@ -43,7 +43,9 @@ use crate::{Node, Replicas, Settings, Statement};
 /// for every few queries that are under way, so it is small beside the time that they spend in queues anyway.
 const SNAPSHOT_SLACK: Duration = Duration::from_millis(1);
 const RIVALS_PER_SLACK: u32 = 4;
-const SNAPSHOT_SLACK_MAX: Duration = Duration::from_millis(4);
+/// The most such waits: one for each short query that is running, within these bounds. Short queries pile up only when the
+/// cores are full, whereas many long ones may be under way on a node that answers at once (journal/full-cores.md).
+const SLACKS_MAX: (u32, u32) = (4, 16);
 
 /// The latest snapshot, once the caller's own question to the log has its answer. If that fails, the caller drops the query.
 pub type Confirmation = Arc<SetOnce<ReadPoint>>;
@@ -90,6 +92,8 @@ pub(crate) struct Queries {
     failed_attempts: AtomicU64,
     /// The queries that have entered here and not yet ended.
     under_way: AtomicU32,
+    /// Those of them that are short, and have begun to run.
+    short_running: AtomicU32,
 }
 
 struct NodeHost {
@@ -161,6 +165,7 @@ impl Queries {
             retry_budget: RetryBudget::default(),
             failed_attempts: 0.into(),
             under_way: 0.into(),
+            short_running: 0.into(),
         })
     }
 }
@@ -383,6 +388,7 @@ impl Node {
     ) -> Result<Answer<S>> {
         let Queries { scheduler, admission, retry_budget, .. } = &self.queries;
         let _in_flight = admission.count_in_flight(estimate);
+        let _running = estimate.main_class.is_short().then(|| UnderWay::count(&self.queries.short_running));
         retry_budget.deposit();
         let mut report = CostReport { admission, shape, query, is_finished: false };
         let answer = scheduler.run(&query.job, Box::pin(query.attempts(router, first, new_sink))).await;
@@ -459,7 +465,8 @@ impl Node {
     /// How long a request should now wait for others to share the confirmation of its snapshot.
     pub fn snapshot_slack(&self) -> Duration {
         let rivals = self.queries.under_way.load(Relaxed).saturating_sub(1);
-        (SNAPSHOT_SLACK * (rivals / RIVALS_PER_SLACK)).min(SNAPSHOT_SLACK_MAX)
+        let slacks_max = self.queries.short_running.load(Relaxed).clamp(SLACKS_MAX.0, SLACKS_MAX.1);
+        SNAPSHOT_SLACK * (rivals / RIVALS_PER_SLACK).min(slacks_max)
     }
 
     /// Has the query's constants looked up, which needs no snapshot.
@@ -497,5 +504,39 @@ impl Node {
     /// Whole machines fail, and a query cannot wait for each of their nodes in turn.
     fn blame_machine_of(&self, placement: &Placement, node: NodeId) {
         placement.neighbours(node).for_each(|node| self.peers().blame(node));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use hexad_runtime::sim;
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::testing::{TestCluster, count_rows};
+
+    #[test]
+    fn queries_wait_longer_for_company_only_while_short_ones_pile_up() {
+        sim::run(1, async |world| {
+            let node = TestCluster::start(&world, 3).await.node(1);
+            let longest_slack = async || {
+                let mut longest = Duration::ZERO;
+                let watch = async {
+                    for _ in 0..50 {
+                        sleep(SNAPSHOT_SLACK).await;
+                        longest = longest.max(node.snapshot_slack());
+                    }
+                };
+                let queries = join_all((0..80).map(|_| count_rows(&node, "?s ?p ?o")));
+                beside(watch, pin!(queries.map(drop))).await;
+                longest
+            };
+            count_rows(&node, "?s ?p ?o").await;
+            world.set_slowness(1, 10);
+            assert_eq!(longest_slack().await, SNAPSHOT_SLACK * SLACKS_MAX.1);
+            world.isolate(1);
+            assert_eq!(longest_slack().await, SNAPSHOT_SLACK * SLACKS_MAX.0);
+        });
     }
 }
