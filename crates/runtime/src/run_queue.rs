@@ -24,8 +24,9 @@ use tokio::task::coop::has_budget_remaining;
 
 /// A few times what it takes to wake a thread and to fill its caches.
 const PATIENCE: Duration = Duration::from_micros(250);
-/// After this long a runner lets its thread look at the sockets and timers.
-const RUN_TIME_MAX: Duration = Duration::from_millis(1);
+/// After this long a runner lets its thread look at the sockets and timers, which an idle thread does meanwhile. Tasks that
+/// have yielded go on then too, so on full cores this is also how long frames are gathered (journal/full-cores.md).
+const RUN_TIME_MAX: Duration = Duration::from_millis(3);
 /// A runner that has not begun after this long may be on a thread that has lost its core. Another may then be called.
 const RUNNER_LATE_AFTER: Duration = Duration::from_millis(2);
 
@@ -192,6 +193,11 @@ pub fn share_waiting_tasks() {
 /// Whether the caller is an ordinary task, and no other is ready.
 pub(crate) fn is_only_ready_task() -> bool {
     with_current(|queue| !queue.has_ready.load(Relaxed)).unwrap_or(false)
+}
+
+/// Whether the caller is an ordinary task, and others are ready.
+pub(crate) fn are_other_tasks_ready() -> bool {
+    with_current(|queue| queue.has_ready.load(Relaxed)).unwrap_or(false)
 }
 
 /// Runs `call`, which may block. Tasks that are ready, or that it wakes, do not wait for it.

@@ -19,7 +19,7 @@ use tokio::time::Instant;
 
 use super::backlog::{Backlog, Held};
 use super::{TrafficClass, Writer};
-use crate::run_queue::is_only_ready_task;
+use crate::run_queue::{are_other_tasks_ready, is_only_ready_task};
 use crate::threads::is_control_thread;
 use crate::{Tasks, ThreadPool};
 
@@ -29,7 +29,8 @@ const FULL_BYTES: usize = 2 << 20;
 const JOINED_BYTES: usize = 32 << 10;
 /// Frames that follow each other this closely could have shared a write.
 const BURST_GAP: Duration = Duration::from_micros(50);
-/// After two such frames, the connection's task does all the writing for this long.
+/// After two such frames, the connection's task does all the writing for this long. It also takes a frame that comes within
+/// this time of the last, if other tasks are ready, since those are likely to add theirs.
 const GATHERING_TIME: Duration = Duration::from_millis(5);
 
 pub(super) struct Outbox {
@@ -55,12 +56,14 @@ struct Queue {
 
 impl Queue {
     /// Notes that a frame has come, and gives its sender the writer if the connection is quiet.
-    fn writer_if_quiet(&mut self) -> Option<Writer> {
+    fn writer_if_quiet(&mut self, are_others_ready: bool) -> Option<Writer> {
         let now = Instant::now();
-        if self.pushed_at.replace(now).is_some_and(|last| now - last < BURST_GAP) {
+        let gap = self.pushed_at.replace(now).map_or(Duration::MAX, |last| now - last);
+        if gap < BURST_GAP {
             self.gathers_until = now + GATHERING_TIME;
         }
-        let is_quiet = self.chunks.is_empty() && now >= self.gathers_until;
+        let expects_company = are_others_ready && gap < GATHERING_TIME;
+        let is_quiet = self.chunks.is_empty() && now >= self.gathers_until && !expects_company;
         self.writer.take_if(|writer| is_quiet && writer.is_ok())?.ok()
     }
 }
@@ -96,7 +99,7 @@ impl Outbox {
         if may_write
             && frame.len() <= JOINED_BYTES
             && self.tasks.may_run()
-            && let Some(writer) = queue.writer_if_quiet()
+            && let Some(writer) = queue.writer_if_quiet(are_other_tasks_ready())
         {
             drop(queue);
             return self.write_at_once(writer, &frame);
@@ -257,6 +260,20 @@ mod tests {
             assert_eq!(peer.read(&mut [0; 8]).now_or_never().unwrap().unwrap(), 1);
             assert_eq!(peer.read_u16().await.unwrap(), 0x0203);
             sleep(GATHERING_TIME).await;
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_frame_waits_for_other_tasks_only_on_a_busy_connection() {
+        for (gap, are_others_ready, is_written_at_once) in [
+            (GATHERING_TIME / 2, true, false),
+            (GATHERING_TIME / 2, false, true),
+            (GATHERING_TIME, true, true),
+        ] {
+            let (outbox, _peer, _task) = quiet_outbox().await;
+            outbox.push(vec![1]);
+            sleep(gap).await;
+            assert_eq!(outbox.queue.lock().writer_if_quiet(are_others_ready).is_some(), is_written_at_once);
         }
     }
 
