@@ -217,6 +217,11 @@ impl ClassQueue {
         self.waiters.keys().next().copied()
     }
 
+    /// The waiter that has a place in its rank's line.
+    fn in_line(&self) -> Option<WaiterKey> {
+        self.oldest().filter(|it| it.may_pass && self.waiters.len() <= LINE_WAITERS_MAX)
+    }
+
     fn delay(&self) -> Option<Duration> {
         Some(self.joined_at.first_key_value()?.1.elapsed())
     }
@@ -225,28 +230,32 @@ impl ClassQueue {
 impl State {
     /// Every change to the queue of a class is made here, which keeps the indexes right.
     fn change<T>(&mut self, class: Class, change: impl FnOnce(&mut ClassQueue) -> T) -> T {
+        let mut is_new = false;
         let queue = self.classes.entry(class).or_insert_with(|| {
+            is_new = true;
             self.last_number += 1;
             let (Class { client, level }, (waiters, joined_at)) = (class, Default::default());
             let turn = Turn { weighted_service: self.virtual_time, level, number: self.last_number, client };
             ClassQueue { turn, waiters, joined_at }
         });
-        let was_waiting = !queue.waiters.is_empty();
-        let index = if was_waiting { &mut self.waiting } else { &mut self.resting };
-        index.remove(&queue.turn);
-        let line = self.lines.entry(Rank::of(class)).or_default();
-        queue.oldest().inspect(|oldest| _ = line.remove(oldest));
+        let (turn, was_waiting, was_in_line) = (queue.turn, !queue.waiters.is_empty(), queue.in_line());
         let output = change(queue);
-        let in_line = queue.oldest().filter(|it| it.may_pass && queue.waiters.len() <= LINE_WAITERS_MAX);
-        line.extend(in_line.map(|oldest| (oldest, class.client)));
-        let is_waiting = !queue.waiters.is_empty();
-        let index = if is_waiting { &mut self.waiting } else { &mut self.resting };
-        index.insert(queue.turn);
-
-        let classes = self.ranks.entry(Rank::of(class)).or_default();
-        *classes = *classes + u32::from(is_waiting) - u32::from(was_waiting);
-        if *classes == 0 {
-            self.ranks.remove(&Rank::of(class));
+        let (rank, is_waiting) = (Rank::of(class), !queue.waiters.is_empty());
+        if is_new || (turn, was_waiting) != (queue.turn, is_waiting) {
+            if was_waiting { &mut self.waiting } else { &mut self.resting }.remove(&turn);
+            if is_waiting { &mut self.waiting } else { &mut self.resting }.insert(queue.turn);
+        }
+        if was_in_line != queue.in_line() {
+            let line = self.lines.entry(rank).or_default();
+            was_in_line.inspect(|oldest| _ = line.remove(oldest));
+            line.extend(queue.in_line().map(|oldest| (oldest, class.client)));
+        }
+        if was_waiting != is_waiting {
+            let classes = self.ranks.entry(rank).or_default();
+            *classes = *classes + u32::from(is_waiting) - u32::from(was_waiting);
+            if *classes == 0 {
+                self.ranks.remove(&rank);
+            }
         }
         output
     }
@@ -276,8 +285,8 @@ impl State {
 
     /// Gives the class that has the turn of `due`: itself, or that of an older query in its line, whose turn it gets instead.
     fn swap_with_oldest(&mut self, due: Turn) -> Class {
-        let (line, own) = (&self.lines[&Rank::of(due.class())], self.classes[&due.class()].oldest());
-        let older = line.first_key_value().filter(|&(&first, _)| Some(first) < own);
+        let (line, own) = (self.lines.get(&Rank::of(due.class())), self.classes[&due.class()].oldest());
+        let older = line.and_then(BTreeMap::first_key_value).filter(|&(&first, _)| Some(first) < own);
         let Some((_, &client)) = older else { return due.class() };
         let oldest = Class { client, ..due.class() };
         let later =
