@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use hexad_model::{HubState, Hubs, Id};
+use hexad_model::{BUCKETS, Commit, HubState, Hubs, Id};
 
 use super::Context;
 use crate::physical::{Route, ShardIndex};
@@ -23,22 +23,37 @@ pub(crate) struct Addressed {
     pub hub_rows: u64,
 }
 
+/// Tells whether an id is a hub `at` a commit. For more `ids` than hubs, it first rules out the buckets that have no hub.
+fn hub_test(hubs: &Hubs, at: Commit, ids: usize) -> impl Fn(&Id) -> bool {
+    let is_sifted = ids > hubs.iter().len();
+    let mut buckets = [if is_sifted { 0 } else { u64::MAX }; BUCKETS / 64];
+    for (hub, _) in hubs.iter().take_while(|_| is_sifted) {
+        buckets[usize::from(hub.bucket()) / 64] |= 1 << (hub.bucket() % 64);
+    }
+    move |id| {
+        buckets[usize::from(id.bucket()) / 64] >> (id.bucket() % 64) & 1 == 1
+            && hubs.state(*id, at) != HubState::Plain
+    }
+}
+
 impl Addressed {
     pub fn new(context: &Context, hubs: &Hubs, route: &Route, rows: Batch) -> Self {
         let shards = context.shards();
         let none = Self { shards, ..Self::default() };
-        let is_hub = |id: &Id| hubs.state(*id, context.header.commit) != HubState::Plain;
+        let hub_test = |rows: &Batch| hub_test(hubs, context.header.commit, rows.len);
         let homes = |rows: &Batch, var| rows.column(var).iter().map(|id| context.router.home(*id)).collect();
         match route {
             _ if rows.is_empty() => none,
             Route::Stay => Self { copied: rows, copy_to: vec![context.shard], ..none },
             Route::To(receivers) => Self { copied: rows, copy_to: receivers.clone(), ..none },
             Route::Home { var, count_hubs } => {
-                let hub_rows = count_hubs.then(|| rows.column(*var).iter().filter(|id| is_hub(id)).count());
+                let hub_rows = count_hubs
+                    .then(|| hub_test(&rows))
+                    .map(|is_hub| rows.column(*var).iter().filter(|id| is_hub(id)).count());
                 Self { hub_rows: hub_rows.unwrap_or(0) as u64, receivers: homes(&rows, *var), rows, ..none }
             }
             Route::Object(var) => {
-                let to_hub: Vec<bool> = rows.column(*var).iter().map(is_hub).collect();
+                let to_hub: Vec<bool> = rows.column(*var).iter().map(hub_test(&rows)).collect();
                 if !to_hub.contains(&true) {
                     return Self { receivers: homes(&rows, *var), rows, ..none };
                 }
@@ -95,5 +110,19 @@ impl Addressed {
             }
             Some((shard, rows))
         })
+    }
+}
+
+#[test]
+fn the_same_ids_are_hubs_however_many_are_tested() {
+    let ids =
+        Vec::from_iter((0..3 * BUCKETS as u64).map(|payload| Id::from_parts(payload % 15 + 1, payload)));
+    let mut hubs = Hubs::default();
+    for (spreading_from, id) in (0..).zip(ids.iter().step_by(97)) {
+        hubs.insert(*id, hexad_model::Hub { spreading_from, spread_from: None });
+    }
+    let expected = Vec::from_iter(ids.iter().copied().step_by(97).take(101));
+    for count in [1, ids.len()] {
+        assert_eq!(Vec::from_iter(ids.iter().copied().filter(hub_test(&hubs, 100, count))), expected);
     }
 }
