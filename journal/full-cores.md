@@ -1,0 +1,67 @@
+# What a query costs when the cores are full
+
+**Problem.** Six nodes on eight cores were to hold 1.25 times as many queries of the varied mix as at 7c73128f, beside the writes.
+
+Unless it says otherwise: six nodes of 2 GiB on eight cores of a busy VM, 30 million triples, 24 clients, no LTO, and mix seeds below 14.
+
+## What ends the top rate
+
+Only the CPU. At 4,950 queries/s the nodes kept 7.98 cores busy, each between 1.29 and 1.39, and short queries had a p99 of 72 ms. At 5,225 the longer ones backed up. No step was ended by a 429 or by one thread.
+So what counts is a query's cost **at saturation,** which is about 1.2 ms, where a profile at a moderate rate shows mostly wake-ups.
+
+| eight mixes at saturation, after 2 million written triples | of the CPU |
+| --- | --- |
+| text, of which half is sifting for filters | 20% |
+| operators; scans; addressing and cutting rows | 13%; 6%; 6% |
+| planning, dispatching and the rest of the entry node's engine | 14% |
+| the scheduler, the run queue, tokio and clocks | 14% |
+| HTTP, parsing and writing answers, with the kernel's part | 11% |
+| messages between nodes, with the kernel's part | 9% |
+| confirming snapshots, on both sides | 4% |
+
+Across these, the allocator has 6% and `memmove` 6%. A profile of a fresh store differed in one function, which was [sifting in young runs](text-filters.md#young-runs).
+
+## Method
+
+Runs in turn differ by a tenth on this machine. So one cluster was kept saturated by 288 connections, and its switches were changed every second, in random order, 12 to 16 times each.
+A figure is the CPU of a query with the change, over that without it. It is good to 1 to 3%, as switches that did nothing showed. There were no writes meanwhile.
+
+## What was kept
+
+| | each figure is one such series |
+| --- | --- |
+| Sifting leaves out the terms that it has found | 0.96, after a million written triples |
+| **A query waits up to 16 ms for others to share its snapshot,** but beyond 4 ms only for a millisecond for each short query that is running | 0.97; with a plain limit of 12 or 16 ms, 0.98, 0.94 and 0.96 |
+| A frame waits for the other ready tasks, if its connection has had one in the last 5 ms | 0.97; on any connection, 0.96 and 0.97 |
+| A runner goes on for 3 ms, and not for 1, before its thread looks at the sockets | 0.95, 0.97, 0.98 and 0.99 |
+| A morsel has 3 ms where nodes share their cores | 0.97; everywhere and of 2 to 3 ms, 0.98, 0.99 and 1.00 |
+| **those four together** | **0.88** |
+| Small allocations are resized through the thread's cache, rows are tested for hubs by their bucket first, terms are sorted within their buckets, and a table reserves its keys | 0.97 together, which is within the noise. Each was chosen from the profile. |
+| The scheduler's queue touches only the indexes that a change concerns | not timed |
+
+The four make a busy node do the same thing for more queries in a row, and send more in one system call. They do nothing until work queues up:
+
+| queries/s | busy cores, before and after | mean time in the server, ms |
+| --- | --- | --- |
+| 3,500 | 4.88, 4.87 | 5.6, 5.7 |
+| 5,500 | 6.96, 6.83 | 15.6, 14.8 |
+
+## What did not help
+
+| guess | result |
+| --- | --- |
+| Linking the 5,076 sampled functions side by side, which once [gained](one-warm-thread.md#options) for short queries | 1.01 to 1.05, with two clusters at once |
+| jemalloc caches up to 1 MiB in each thread | 0.99 to 1.06, likewise |
+| Direct calls for eight times as many rows | 1.02 |
+| No hedges, accounts of waits or tripwire at all | 1.00, so what a wide cluster needs is not what six nodes pay for |
+| Another thread is woken after 1 or 3 ms, and not after 0.25 | 0.99 and 1.04 |
+| One or two runners in each node | 1.01 and 0.98, and they leave cores idle |
+| A job that must queue again does not yield | 0.99 |
+| `SCHED_BATCH` for the ordinary threads; for the control threads | 0.99; 0.93 with both, and 0.98 alone. A control thread must not wait, so this was left. |
+| Each node keeps to four of the eight cores | 0.99 to 1.02 |
+| Each keeps to a core of its own, and two that all share | 0.92 and 0.93, but only 3 to 5% more queries, and a lone query loses cores |
+
+## What is in the way
+
+No function of ours has over 3% now. About half of a query's CPU is the fixed cost of its stages and of its request, spread over thousands of functions that each run once.
+Fewer stages would lower that, and probably [a build that is guided by a profile](variants/profiled-build), which was not tried.
