@@ -6,13 +6,13 @@ Unless it says otherwise: six nodes of 2 GiB on eight cores of a busy VM, 30 mil
 
 ## What ends the top rate
 
-Only the CPU. At 4,950 queries/s the nodes kept 7.98 cores busy, each between 1.29 and 1.39, and short queries had a p99 of 72 ms. At 5,225 the longer ones backed up. No step was ended by a 429 or by one thread.
+Only the CPU. At 4,950 queries/s the nodes kept 7.98 cores busy, each between 1.29 and 1.39, and short queries had a p99 of 72 ms. At 5,225 the longer ones backed up.
 So what counts is a query's cost **at saturation,** which is about 1.2 ms, where a profile at a moderate rate shows mostly wake-ups.
 
 | eight mixes at saturation, after 2 million written triples | of the CPU |
 | --- | --- |
 | text, of which half is sifting for filters | 20% |
-| operators; scans; addressing and cutting rows | 13%; 6%; 6% |
+| operators; scans; the rest of the tasks, with their exchange | 13%; 6%; 8% |
 | planning, dispatching and the rest of the entry node's engine | 14% |
 | the scheduler, the run queue, tokio and clocks | 14% |
 | HTTP, parsing and writing answers, with the kernel's part | 11% |
@@ -23,7 +23,7 @@ Across these, the allocator has 6% and `memmove` 6%. A profile of a fresh store 
 
 ## Method
 
-Runs in turn differ by a tenth on this machine. So one cluster was kept saturated by 288 connections, and its switches were changed every second, in random order, 12 to 16 times each.
+Runs in turn differ by a tenth on this machine. So one cluster was kept saturated by 200 to 300 connections, and its switches were changed every second or so, in random order, 6 to 16 times each.
 A figure is the CPU of a query with the change, over that without it. It is good to 1 to 3%, as switches that did nothing showed. There were no writes meanwhile.
 
 ## What was kept
@@ -36,8 +36,8 @@ A figure is the CPU of a query with the change, over that without it. It is good
 | A runner goes on for 3 ms, and not for 1, before its thread looks at the sockets | 0.95, 0.97, 0.98 and 0.99 |
 | A morsel has 3 ms where nodes share their cores | 0.97; everywhere and of 2 to 3 ms, 0.98, 0.99 and 1.00 |
 | **those four together** | **0.88** |
-| Small allocations are resized through the thread's cache, rows are tested for hubs by their bucket first, terms are sorted within their buckets, and a table reserves its keys | 0.97 together, which is within the noise. Each was chosen from the profile. |
-| The scheduler's queue touches only the indexes that a change concerns | not timed |
+| Rows are tested for hubs by their bucket first | too little to time; addressing fell from 1.1 to 0.9% of the profile |
+| The scheduler's queue touches only the indexes that a change concerns | likewise, from 2.9 to 1.6%, which includes the longer morsels |
 
 The four make a busy node do the same thing for more queries in a row, and send more in one system call. They do nothing until work queues up:
 
@@ -52,6 +52,7 @@ The four make a busy node do the same thing for more queries in a row, and send 
 | --- | --- |
 | Linking the 5,076 sampled functions side by side, which once [gained](one-warm-thread.md#options) for short queries | 1.01 to 1.05, with two clusters at once |
 | jemalloc caches up to 1 MiB in each thread | 0.99 to 1.06, likewise |
+| Resizing small allocations through the thread's cache, sorting terms within their buckets, and reserving a table's keys (8d9a61a0) | None of their shares of the profile fell by over 0.2 points. |
 | Direct calls for eight times as many rows | 1.02 |
 | No hedges, accounts of waits or tripwire at all | 1.00, so what a wide cluster needs is not what six nodes pay for |
 | Another thread is woken after 1 or 3 ms, and not after 0.25 | 0.99 and 1.04 |

@@ -19,14 +19,12 @@
 //! that it nears its budget it stops asking for them, for good: the kernel would fill the holes that returned
 //! pages leave in them, and the allocator could not return those again.
 
-use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::{CStr, CString};
 use std::ptr::null_mut;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use hexad_runtime::{Memory, Unpooled};
-use tikv_jemallocator::Jemalloc;
 
 /// Return freed pages when this much of the budget is resident.
 const PURGE_ABOVE_PERCENT: u64 = 70;
@@ -53,49 +51,7 @@ const IDLE_BELOW_PARTS: u64 = 8;
 const LOOK_INTERVAL_SECONDS: (f64, f64) = (0.005, 1.0);
 
 #[global_allocator]
-static ALLOCATOR: Allocator = Allocator;
-
-/// jemalloc, except that a small allocation is resized by way of the thread's cache. jemalloc's own `realloc` is not told the
-/// old size, and waits for memory twice to look it up.
-struct Allocator;
-
-// SAFETY: all memory comes from jemalloc, and goes back with the layout that it was asked for with.
-unsafe impl GlobalAlloc for Allocator {
-    #[inline]
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        // SAFETY: the caller's contract is the same.
-        unsafe { Jemalloc.alloc(layout) }
-    }
-
-    #[inline]
-    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        // SAFETY: the caller's contract is the same.
-        unsafe { Jemalloc.alloc_zeroed(layout) }
-    }
-
-    #[inline]
-    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        // SAFETY: the caller's contract is the same.
-        unsafe { Jemalloc.dealloc(pointer, layout) }
-    }
-
-    #[inline]
-    unsafe fn realloc(&self, old: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
-        // SAFETY: the caller promises that `old` has this layout, and that `bytes` suits its alignment. No more is copied
-        // than either allocation has.
-        unsafe {
-            if bytes.max(layout.size()) > THREAD_CACHED_BYTES_MAX {
-                return Jemalloc.realloc(old, layout, bytes);
-            }
-            let new = self.alloc(Layout::from_size_align_unchecked(bytes, layout.align()));
-            if !new.is_null() {
-                new.copy_from_nonoverlapping(old, bytes.min(layout.size()));
-                self.dealloc(old, layout);
-            }
-            new
-        }
-    }
-}
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// jemalloc reads this string, by this name, before `main`. It always asks for huge pages, so that
 /// [`allow_huge_pages`] alone decides. By default a thread would trim its cache after every few requests.
@@ -258,21 +214,6 @@ fn jemalloc_has_read_our_options_and_knows_our_commands() {
     command(c"arena.4096.purge");
     command(c"arena.4096.decay");
     keep_freed_pages();
-}
-
-#[test]
-fn a_resized_allocation_keeps_its_contents_and_alignment() {
-    #[derive(Debug, PartialEq)]
-    #[repr(align(256))]
-    struct Item(usize);
-    let mut items = Vec::new();
-    let lengths = 0..3 * THREAD_CACHED_BYTES_MAX / size_of::<Item>();
-    for len in lengths.clone().chain(lengths.rev()) {
-        items.truncate(len);
-        items.push(Item(len));
-        items.shrink_to_fit();
-        assert!(items.as_ptr().is_aligned() && items.iter().map(|item| item.0).eq(0..=len));
-    }
 }
 
 #[test]

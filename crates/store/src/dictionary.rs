@@ -94,13 +94,8 @@ pub(crate) fn sorted_term_keys(ids: &[Id]) -> Vec<Wanted> {
             wanted[*next as usize] = (key, position);
             *next += 1;
         }
-        if !wanted.is_sorted() {
-            let share_bucket = |a: &Wanted, b: &Wanted| bucket_of_term_key(a.0) == bucket_of_term_key(b.0);
-            wanted.chunk_by_mut(share_bucket).for_each(<[Wanted]>::sort_unstable);
-        }
-    } else {
-        wanted.sort_unstable();
     }
+    wanted.sort_unstable();
     wanted
 }
 

@@ -196,7 +196,6 @@ impl Table {
         // The old slots go first, so that both are never held at once.
         self.slots = Vec::new();
         self.slots = vec![EMPTY; slots_for(keys)];
-        self.keys.reserve((keys - self.len) * self.vars.len());
         let mut hashes = [0; LOT_ROWS];
         for start in (0..self.len).step_by(LOT_ROWS) {
             let lot = start..self.len.min(start + LOT_ROWS);
