@@ -13,11 +13,13 @@ use crate::results::{Format, ResultWriter, Shape, Turtle};
 use crate::spool::Spool;
 
 /// Large enough to make system calls rare, and small enough to stay in the processor's cache.
-const CHUNK_BYTES: usize = 120 << 10;
+pub const CHUNK_BYTES: usize = 120 << 10;
 /// With room for the row that crosses the line, so that the chunk is not copied to grow.
-const CHUNK_CAPACITY_BYTES: usize = 128 << 10;
+pub const CHUNK_CAPACITY_BYTES: usize = 128 << 10;
 /// Shorter answers fit in a packet as they are.
 const COMPRESSED_BYTES_MIN: usize = 1024;
+/// A batch with fewer cells is written in less time than it takes to send a chunk.
+const PUT_OFF_CELLS_MIN: usize = 8 << 10;
 /// Turtle groups the triples that fit in this much.
 const WINDOW_BYTES_MAX: usize = 32 << 20;
 
@@ -132,9 +134,9 @@ impl AnswerSink for Sink {
             }
         }
         if writer.prepare(&batch, |bytes| reserve(escaped, bytes))? {
-            let mut row = 0;
-            while row < batch.rows {
-                row = writer.write(&batch, row, &mut output.chunk, CHUNK_BYTES)?;
+            let (mut row, left) = (0, output.try_put_off(writer, batch));
+            while let Some(batch) = left.as_ref().filter(|batch| row < batch.rows) {
+                row = writer.write(batch, row, &mut output.chunk, CHUNK_BYTES)?;
                 output.pass_on_if_full().await?;
             }
         } else {
@@ -171,6 +173,22 @@ impl Output {
         }
         self.chunk.extend_from_slice(bytes);
         Ok(())
+    }
+
+    /// Leaves a prepared batch to be written as it is sent, or gives it back. The length of a compressed answer could not be told.
+    fn try_put_off(&mut self, writer: &mut ResultWriter, batch: AnswerRows) -> Option<AnswerRows> {
+        if let Destination::Spool { spool, coding: None, .. } = &mut self.destination
+            && batch.cells.len() >= PUT_OFF_CELLS_MIN
+            && let Some(text_bytes) = writer.text_bytes(&batch)
+            && let held_bytes = writer.unwritten_bytes(&batch) + self.chunk.capacity()
+        {
+            let mut batch = Some(batch);
+            spool.try_push_rows(self.chunk.len() + text_bytes, held_bytes, || {
+                writer.put_off(std::mem::take(&mut self.chunk), batch.take().expect("it is called once"))
+            });
+            return batch;
+        }
+        Some(batch)
     }
 
     pub async fn finish(self) -> Result<Destination> {
@@ -234,6 +252,53 @@ impl Destination {
                 (client.max_capacity() + 1) * CHUNK_CAPACITY_BYTES + Compressor::SIZE_BYTES
             }
             Self::Nowhere => 0,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hexad_model::Term;
+    use hexad_runtime::Env;
+
+    use super::*;
+    use crate::connections::tests::lone_connection;
+    use crate::spool::Spools;
+
+    fn batch(rows: usize) -> AnswerRows {
+        let texts = ["plain", "say \"hi\", <é>\n", ""];
+        let terms = texts.map(|text| Term::typed(text, "x:type"));
+        let cell = |cell: usize| [0, 1, 2, 2, AnswerRows::UNBOUND][cell % 5];
+        let (terms, cells) = (terms.iter().map(Term::as_ref).collect(), (0..2 * rows).map(cell).collect());
+        AnswerRows { terms, rows, width: 2, cells, ids: Vec::new() }
+    }
+
+    #[tokio::test]
+    async fn large_batches_are_written_as_they_are_sent_until_the_spool_needs_its_disk() {
+        let folder = tempfile::tempdir().unwrap();
+        let env = Env::offline(1, folder.path(), 128 << 20).unwrap();
+        let (spools, shape) =
+            (Spools::new(&env, 1 << 30).unwrap(), Shape::Solutions(vec!["a".into(), "b".into()]));
+        let large = PUT_OFF_CELLS_MIN;
+        for format in [Format::Json, Format::Xml, Format::Csv, Format::Tsv] {
+            let spool = spools.open(&lone_connection());
+            let destination = Destination::Spool { spool, coding: None, compressor: None };
+            let mut sink = Sink::new(format, &shape, destination, &env.memory);
+            let (mut writer, mut expected) = (ResultWriter::new(format, &shape), Vec::new());
+            writer.begin(&mut expected);
+            for (number, rows) in [large, 3, large, 64 * large, large].into_iter().enumerate() {
+                assert!(writer.prepare(&batch(rows), |_| true).unwrap());
+                writer.write(&batch(rows), 0, &mut expected, usize::MAX).unwrap();
+                sink.rows(batch(rows)).await.unwrap();
+                let is_put_off = sink.output.chunk.capacity() == 0;
+                assert_eq!(is_put_off, [0, 2].contains(&number), "{format:?}, batch {number}");
+            }
+            writer.end(&mut expected).unwrap();
+            let Destination::Spool { spool, .. } = sink.finish().await.unwrap() else { unreachable!() };
+            assert!(spool.file_bytes() > 0);
+            assert_eq!(spool.len_bytes(), expected.len() as u64);
+            assert!(axum::body::to_bytes(spool.into_body(), usize::MAX).await.unwrap() == expected);
+            assert_eq!(env.memory.used(Pool::Client), 0);
         }
     }
 }

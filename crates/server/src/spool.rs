@@ -3,7 +3,8 @@
 //! No way of reporting a failure after `200` reaches every client, so the status line is sent only when the
 //! last row is here. That also lets the engine start again on other replicas, unseen, and frees the cluster
 //! before a slow client has read a byte. The start of an answer is kept in reserved memory. What does not fit
-//! goes to a [`ScratchFile`]. Each chunk is written while the next is being made.
+//! goes to a [`ScratchFile`]. Each chunk is written while the next is being made. Large batches of rows stay [unwritten](UnwrittenRows)
+//! until they are read.
 
 use std::collections::VecDeque;
 use std::io;
@@ -26,6 +27,8 @@ use tokio::time::timeout;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::connections::{Connection, Hold, Resource};
+use crate::results::UnwrittenRows;
+use crate::sink::{CHUNK_BYTES, CHUNK_CAPACITY_BYTES};
 
 const FOLDER: &str = "spool";
 /// The file is read back in the first of these sizes that there is memory for, and otherwise in small pieces.
@@ -125,7 +128,7 @@ fn blame_node(error: Error) -> Error {
 
 pub struct Spool {
     spools: Arc<Spools>,
-    chunks: VecDeque<Vec<u8>>,
+    chunks: VecDeque<Held>,
     reservation: Reservation,
     small_chunk: Hold,
     disk_space: Hold,
@@ -144,6 +147,12 @@ pub struct Spool {
     sent_chunk_bytes: usize,
 }
 
+/// A part of a spool that is in memory.
+enum Held {
+    Chunk(Vec<u8>),
+    Rows { rows: Box<UnwrittenRows>, reserved_bytes: usize },
+}
+
 /// Of what has been written to a spool's file, and of what has been read back.
 #[derive(Default)]
 struct Checksums {
@@ -159,6 +168,21 @@ impl Spool {
             if is_last { self.finish_writing().await } else { Ok(()) }
         };
         pushed.await.map_err(blame_node)
+    }
+
+    /// Takes the `rows` that make `text_bytes` and take `held_bytes` until then, if it has the memory for either. So an answer
+    /// goes to the disk, and counts against its quota, as it would as text.
+    pub fn try_push_rows(
+        &mut self,
+        text_bytes: usize,
+        held_bytes: usize,
+        rows: impl FnOnce() -> UnwrittenRows,
+    ) {
+        let reserved_bytes = text_bytes.max(held_bytes + CHUNK_CAPACITY_BYTES);
+        if self.file_bytes == 0 && self.try_reserve(reserved_bytes) {
+            self.len_bytes += text_bytes as u64;
+            self.chunks.push_back(Held::Rows { rows: Box::new(rows()), reserved_bytes });
+        }
     }
 
     async fn keep(&mut self, chunk: Vec<u8>, is_last: bool) -> Result<()> {
@@ -180,7 +204,7 @@ impl Spool {
             self.finish_writing().await?;
             return self.start_writing(chunk);
         }
-        self.chunks.push_back(chunk);
+        self.chunks.push_back(Held::Chunk(chunk));
         Ok(())
     }
 
@@ -253,9 +277,9 @@ impl Spool {
 
     /// Reads the next piece back, and gives up its memory.
     pub async fn next_chunk(&mut self) -> Result<Option<Vec<u8>>> {
-        if let Some(chunk) = self.chunks.pop_front() {
+        if let Some((chunk, reserved_bytes)) = self.take_held() {
             // Each chunk is counted until the next is asked for, since a slow reader keeps it that long.
-            let sent_bytes = std::mem::replace(&mut self.sent_chunk_bytes, chunk.capacity());
+            let sent_bytes = std::mem::replace(&mut self.sent_chunk_bytes, reserved_bytes);
             self.release(sent_bytes);
             return Ok(Some(chunk));
         }
@@ -283,6 +307,24 @@ impl Spool {
         }
     }
 
+    /// The next chunk from memory, and how much of the reservation goes with it.
+    fn take_held(&mut self) -> Option<(Vec<u8>, usize)> {
+        match self.chunks.pop_front()? {
+            Held::Chunk(chunk) => {
+                let reserved_bytes = chunk.capacity();
+                Some((chunk, reserved_bytes))
+            }
+            Held::Rows { mut rows, reserved_bytes } => {
+                let mut chunk = Vec::with_capacity(CHUNK_CAPACITY_BYTES);
+                if !rows.write_some(&mut chunk, CHUNK_BYTES) {
+                    return Some((chunk, reserved_bytes));
+                }
+                self.chunks.push_front(Held::Rows { rows, reserved_bytes });
+                Some((chunk, 0))
+            }
+        }
+    }
+
     /// Holds the file's last piece back if any of it has changed. An answer then falls short of its `Content-Length`.
     fn checked(&mut self, piece: Vec<u8>) -> Result<Vec<u8>> {
         let checksums = self.checksums.get_or_insert_default();
@@ -297,7 +339,7 @@ impl Spool {
     pub fn take_contents(&mut self) -> Contents {
         let written = self.checksums.as_ref().map_or(0, |checksums| checksums.written.digest());
         Contents {
-            chunks: self.chunks.drain(..).map(Bytes::from).collect(),
+            chunks: std::iter::from_fn(|| self.take_held()).map(|(chunk, _)| chunk.into()).collect(),
             file: self.file.clone().map(|file| (file, 0..self.file_bytes, written)),
             checksum: Box::default(),
         }

@@ -20,6 +20,7 @@ mod rdf_xml;
 #[cfg(test)]
 mod tests;
 mod turtle;
+mod unwritten;
 
 use hexad_model::{AnswerRows, Error, Result, TermParts, TermRef};
 use hexad_runtime::prefetch;
@@ -30,6 +31,7 @@ pub use out::Piece;
 use out::{ESCAPED_BYTES_PER_BYTE_MAX, Out};
 use punctuation::Punctuation;
 pub use turtle::{Namespaces, Turtle};
+pub use unwritten::UnwrittenRows;
 
 /// A batch's text is larger than the processor's caches, so a cell's term is asked for this many cells ahead.
 const LOOK_AHEAD_CELLS: usize = 16;
@@ -57,6 +59,7 @@ pub struct ResultWriter {
     rows_written: u64,
 }
 
+#[derive(Clone)]
 enum Syntax {
     Boolean(Format),
     Punctuated(Punctuation),

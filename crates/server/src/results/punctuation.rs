@@ -15,6 +15,7 @@ const XML_START: &str = "<?xml version=\"1.0\"?>\n<sparql xmlns=\"http://www.w3.
 /// Enough for the head, or the labels, of most answers.
 const USUAL_BYTES: usize = 256;
 
+#[derive(Clone)]
 pub struct Punctuation {
     pub head: Vec<u8>,
     pub tail: &'static [u8],
@@ -34,6 +35,7 @@ pub struct Punctuation {
 }
 
 /// One text for each column, end to end.
+#[derive(Clone)]
 struct CellStarts {
     text: String,
     ranges: Vec<Range<usize>>,
