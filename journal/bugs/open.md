@@ -14,7 +14,7 @@ Where a row or a part of it has no test, it says so.
 | A delete that compares language tags can remove too much. | the rest of KN19 | `delete-spares-no-stored-tag-in-capitals.py`. [language-tags-in-deletes](../language-tags-in-deletes.md) |
 | A dump can displace the last good one. | the rest of KN16 | `KN16-dump-after-a-delete.py`. [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md) |
 | A load can store wrong values and still succeed. | KN36 | `KN36-lines-of-an-unclosed-literal.py`. [J32-bad-input-is-stored](J32-bad-input-is-stored.md) |
-| A join with a `SERVICE` at Virtuoso can still lose rows. | the rest of SV6, KN28 | None, since it needs Virtuoso. [forms-sent-to-a-service](../forms-sent-to-a-service.md) |
+| A join with a `SERVICE` at Virtuoso can still lose rows. | the rest of SV4 and SV6, KN28 | `tests/endpoints/paths.py` shows the cycle, and the others have none. [SV4-paths-without-a-start](SV4-paths-without-a-start.md), [forms-sent-to-a-service](../forms-sent-to-a-service.md) |
 | A `SERVICE` that cuts its answer can be taken for whole. | the rest of KN30 | `endpoint-that-cuts-by-bytes.py`. [J31-source-that-cuts-its-answer](J31-source-that-cuts-its-answer.md) |
 | A stored name of another store's special graph reads as empty. | KN35 | `J30-stored-name-of-a-special-graph.py`. [known-rows-of-updates-and-sources](known-rows-of-updates-and-sources.md) |
 | Validation does not follow `owl:imports`. | the rest of US3 | `imported-shapes-are-not-checked.py`. [US2-unchecked-data-conforms](US2-unchecked-data-conforms.md) |

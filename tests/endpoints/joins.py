@@ -121,4 +121,5 @@ def main() -> None:
     sys.exit(outcomes["wrong"] > 0 or outcomes["right, with rows"] < outcomes.total() / 3)
 
 
-main()
+if __name__ == "__main__":
+    main()

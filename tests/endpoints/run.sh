@@ -12,3 +12,4 @@ export PYTHONPATH=$PWD/../../target/endpoints
 
 printf '%s\n' rdflib virtuoso jena jena-tdb2 oxigraph |
   xargs --max-procs "$(nproc)" -I ENGINE python3 -B joins.py "$hexad" ENGINE "${2:-0}" "${3:-30}"
+python3 -B paths.py "$hexad"

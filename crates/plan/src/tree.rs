@@ -185,6 +185,8 @@ pub struct Service {
     pub remote: Remote,
     /// The variables whose values may be sent along. The others are joined here.
     pub sent: VarSet,
+    /// Whether the values of only one of those may be.
+    pub sends_one: bool,
     /// There are no statistics on an endpoint, so the query's author decides: one that is written first in its
     /// group is called first. Any other is called last, with the bindings of all the rest.
     pub leads: bool,

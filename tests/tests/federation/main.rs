@@ -547,6 +547,42 @@ fn values_are_sent_only_where_putting_them_into_the_pattern_changes_nothing() {
 }
 
 #[test]
+fn joined_paths_without_a_start_are_sent_one_variable_and_joined_on_all() {
+    let (queries, received) = channel();
+    let web = web_server(move |Visit { body, mut socket, .. }| {
+        let query = String::from_utf8(body).unwrap();
+        let uri = |name| format!(r#"{{"type":"uri","value":"urn:{name}"}}"#);
+        let zero = r#"{"type":"literal","value":"0","datatype":"http://www.w3.org/2001/XMLSchema#integer"}"#;
+        let solution = |(a, b)| format!(r#"{{"a":{},"b":{},"hexad_row_number":{zero}}}"#, uri(a), uri(b));
+        let (names, solutions) = match query.contains("VALUES%20%3Fhexad") {
+            // The test for a cap on rows.
+            true => (r#""hexad_a""#, vec![format!(r#"{{"hexad_a":{zero}}}"#); 8]),
+            false => {
+                queries.send(query).unwrap();
+                let ends = [("start", "end"), ("start", "other"), ("other", "end")];
+                (r#""a","b","hexad_row_number""#, ends.map(solution).to_vec())
+            }
+        };
+        let head = "HTTP/1.0 200 OK\r\nContent-Type: application/sparql-results+json";
+        let results = format!(r#""results":{{"bindings":[{}]}}"#, solutions.join(","));
+        write!(socket, "{head}\r\n\r\n{{\"head\":{{\"vars\":[{names}]}},{results}}}").unwrap();
+    });
+    let cluster = Cluster::builder().nodes(1).set("http.services", &format!("['{web}/']")).start();
+    for (pattern, variables) in [
+        ("?a <p>+ ?b", 2),
+        ("?a <p>+ ?b . ?b <q>? ?c", 1),
+        ("?a <p>+ ?b . ?c <q>+ ?b OPTIONAL { ?c <q> ?d }", 1),
+        ("{ ?a <p>+ ?b } UNION { ?a <q> ?c . ?c <p>+ ?b }", 1),
+    ] {
+        let given = "VALUES (?a ?b) { (<urn:start> <urn:end>) }";
+        let rows = cluster.select(1, &format!("SELECT * {{ {given} SERVICE <{web}/> {{ {pattern} }} }}"));
+        let sent = received.try_recv().unwrap();
+        let values = ["%3Astart", "%3Aend"].iter().filter(|it| sent.contains(**it));
+        assert_eq!((values.count(), rows.len()), (variables, 1), "{sent}");
+    }
+}
+
+#[test]
 fn values_that_endpoints_misread_are_not_sent() {
     let (queries, received) = channel();
     let web = web_server(move |Visit { body, mut socket, .. }| {

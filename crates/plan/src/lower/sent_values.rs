@@ -27,6 +27,12 @@ pub(super) fn taking_values(pattern: &GraphPattern) -> Variables {
     }
 }
 
+/// With values for two variables, Virtuoso loses rows of a path without a start that is joined with anything.
+pub(super) fn takes_one_variable(pattern: &GraphPattern) -> bool {
+    let branches = free_part(pattern).map(|it| leaves(it, |it| matches!(it, GraphPattern::Union { .. })));
+    branches.into_iter().flatten().any(|it| matches!(it, GraphPattern::Join { .. }))
+}
+
 /// What the parts of a pattern have shown so far.
 #[derive(Default)]
 struct Found<'a> {

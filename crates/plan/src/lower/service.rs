@@ -9,7 +9,7 @@ use oxrdf::Variable;
 use spargebra::algebra::{AggregateExpression, Expression, GraphPattern, OrderExpression};
 use spargebra::term::NamedNodePattern;
 
-use super::sent_values::taking_values;
+use super::sent_values::{takes_one_variable, taking_values};
 use super::{Lowering, in_scope, plain_select, subquery};
 use crate::{Kind, Plan, Remote, RemoteColumn, Select, Service, VarSet};
 
@@ -84,7 +84,15 @@ impl Lowering {
         require_bound_inside(inner)?;
         let endpoint = self.name_slot(name);
         self.has_service = true;
-        let service = Service { endpoint, remote, sent, leads: false, substituted_only, miscounted_by_join };
+        let service = Service {
+            endpoint,
+            remote,
+            sent,
+            sends_one: takes_one_variable(inner),
+            leads: false,
+            substituted_only,
+            miscounted_by_join,
+        };
         let call = Plan::new(Kind::Service(Box::new(service)));
         // Bindings save the endpoint no work under a `LIMIT`, and could be too many for one request. Under a limit
         // of our own, the pattern is sent without them. A silent failure is one solution.
