@@ -11,7 +11,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::history::Digest;
+use crate::history::{Digest, Failure};
 use crate::lane::{NAMESPACE, iri};
 
 pub const TRIPLES_PER_ITEM: u64 = 3;
@@ -126,6 +126,17 @@ impl Shelf {
             }
         }
         (fillings.iter().cloned().flatten().collect(), fillings.len())
+    }
+
+    /// Whether this step is a `PUT` that leaves a graph of 1,000 triples or more with under 90% as many, and the `failure`
+    /// is the refusal that is promised for that.
+    pub fn is_refused_as_cut(self, version: u64, failure: &Failure) -> bool {
+        let Failure::Status { code: 400, body } = failure else { return false };
+        let [before, after] = [version - 1, version].map(|it| self.triples(it).count);
+        self.deed(version) == Deed::Put
+            && before >= 1000
+            && after * 100 < before * 90
+            && ["may be cut short", "was refused when it was first sent"].iter().any(|it| body.contains(it))
     }
 
     pub fn is_empty(self, version: u64) -> bool {

@@ -142,6 +142,11 @@ fn check_failures(history: &History, verdict: &mut Verdict) {
     let writes = history.writes.iter().map(|write| {
         let usual: &[u16] = match write.change {
             Change::Step { lane, .. } if lane.style() == Style::Bulk => &[413, 422],
+            Change::Shelve { shelf, version }
+                if write.reply.as_ref().is_err_and(|it| shelf.is_refused_as_cut(version, it)) =>
+            {
+                &[400]
+            }
             Change::Shelve { shelf, version } if shelf.deed(version).empties() => &[],
             _ => &[422],
         };

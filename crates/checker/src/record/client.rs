@@ -118,26 +118,28 @@ impl<'a> Client<'a> {
         };
         let send = |request: Request, key: String| {
             let request = if keyed { request.with("Idempotency-Key", key) } else { request };
-            self.send(to, &request, timeout).and_then(|response| commit(&response))
+            let start_us = self.recorder.now_us();
+            let reply = self.send(to, &request, timeout).and_then(|response| commit(&response));
+            self.recorder.add(&Event::Write(Write {
+                call: self.call(to, start_us),
+                change,
+                reply: reply.clone(),
+            }));
+            reply
         };
-        let start_us = self.recorder.now_us();
-        let mut reply = send(request, key.clone());
-        // A shelf is meant to shrink. The flag is sent only on demand, since earlier versions refuse it.
-        if let (Change::Shelve { shelf, version }, Err(Failure::Status { code: 400, body })) =
-            (change, &reply)
-            && shelf.deed(version) == Deed::Put
-            && ["may be cut short", "was refused when it was first sent"].iter().any(|it| body.contains(it))
-        {
-            let mut request = Request::shelve(shelf, version);
-            request.path += "&allow-loss=true";
-            reply = send(request, key + "-shrinks");
+        match (change, send(request, key.clone())) {
+            // The flag is sent only on demand, since earlier versions refuse it.
+            (Change::Shelve { shelf, version }, Err(failure))
+                if shelf.is_refused_as_cut(version, &failure) =>
+            {
+                // The second sending would hide it if the refused one had been applied.
+                self.read(to, Question::Shelf(shelf), false, timeout).ok();
+                let mut request = Request::shelve(shelf, version);
+                request.path += "&allow-loss=true";
+                send(request, key + "-shrinks")
+            }
+            (_, reply) => reply,
         }
-        self.recorder.add(&Event::Write(Write {
-            call: self.call(to, start_us),
-            change,
-            reply: reply.clone(),
-        }));
-        reply
     }
 
     pub fn read(

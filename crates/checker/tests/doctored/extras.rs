@@ -168,6 +168,41 @@ fn a_put_in_doubt_may_happen_once_and_a_refused_one_never() {
 }
 
 #[test]
+fn a_put_may_be_refused_as_cut_only_if_it_shrinks_a_large_shelf_and_is_not_applied() {
+    let refuse = |is_wanted: fn(usize, usize) -> bool, is_applied: bool| {
+        broken(|store| {
+            let version = loop {
+                store.shelve_until_next_is(Deed::Put);
+                let (version, lines) = &store.shelves[&SHELF];
+                if is_wanted(lines.len(), SHELF.filling(version + 1).lines().count()) {
+                    break version + 1;
+                }
+            };
+            let change = Change::Shelve { shelf: SHELF, version };
+            store.reply(change, Err(status(400, "The document may be cut short.")));
+            if is_applied {
+                store.apply_to(SHELF);
+                store.fetch(SHELF);
+                store.reply(change, Ok(store.commit + 1));
+                store.commit += 1;
+            } else {
+                store.fetch(SHELF);
+                store.shelve(SHELF);
+            }
+            store.fetch(SHELF);
+        })
+    };
+    let is_cut = |before, after| before >= 1000 && after < before / 2;
+    assert_eq!(refuse(is_cut, false), []);
+    assert_eq!(refuse(is_cut, true), [Promise::Snapshot]);
+    assert_eq!(refuse(|before, after| before >= 1000 && after >= before, false), [Promise::ExplicitFailure]);
+    assert_eq!(
+        refuse(|before, after| before < 1000 && after < before / 2, false),
+        [Promise::ExplicitFailure]
+    );
+}
+
+#[test]
 fn a_drop_that_is_too_large_and_a_shelf_that_is_not_read_are_caught() {
     let refuse = |store: &mut Store| {
         store.shelve_until_next_is(Deed::Drop);
