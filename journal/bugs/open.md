@@ -74,7 +74,7 @@ Where a row or a part of it has no test, it says so.
 | An update can keep getting a 409 beside other writers. | WL1, WL2, KN52, KN74 | `WL1-one-turn-for-the-whole-cluster.py`, `WL2-smaller-update-gets-no-turn.py`, `J49-long-update-gets-no-turn.py`. [J49-large-update-starves](J49-large-update-starves.md) |
 | A slow update can get a 409 for writes that it does not read. | WL3 | `WL3-conflict-with-unrelated-writes.py` |
 | A large update can get a 503 although nothing is down. | RC1, KN75, KN76, the rest of PM2 | `RC1-large-update-out-of-time.py`, `J51-large-update-waits-for-a-split.py`. The stall has none, and KN76 is known only from reading. [J51-large-update-stalls](J51-large-update-stalls.md) |
-| A sound update can get the 400 for a missing source. | KN109 | None is expected to fail: the tests of the rules assert these refusals. [needless-refusals](../runs/needless-refusals.md) |
+| A sound update can get the 400 for a missing source. | KN109, the fix of KN9 | `the_deletes_of_a_large_update_count_only_if_they_hit`, and `a_look_up_inside_exists_may_find_other_things_than_graphs`. The tests of the rules assert the other refusals. [needless-refusals](../runs/needless-refusals.md) |
 | A `LIMIT` can make a query time out. | EN3, KN107, KN108 | `EN3-limit-turns-a-seek-into-a-timeout.py`, `KN107-first-page-of-computed-values.py`, `huge-join-of-a-limited-token.py` |
 | Some queries are refused although they would fit. | KN111, KN112 | `J81-longest-sort-keys-come-first.py`. KN112 has none, since it needs the real ontology. [reasoning](../reasoning.md) |
 | A search for a list of some 300 names or more can get a 400. | CL4 | `CL4-search-for-a-long-list.py`. [EN2-two-names-in-one-search](EN2-two-names-in-one-search.md) |

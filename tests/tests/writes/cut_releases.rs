@@ -4,6 +4,8 @@ use std::io::Write;
 
 use hexad_tests::{Cluster, Visit, web_server};
 
+const ANY: &str = "?s ?p ?o";
+
 fn release(triples: usize) -> String {
     String::from_iter((0..triples).map(|number| format!("<urn:s{number}> <urn:p> <urn:o> .\n")))
 }
@@ -47,11 +49,23 @@ fn a_load_shrinks_a_large_graph_by_a_tenth_at_most_however_it_replaces_it() {
     });
     let cluster = Cluster::builder().nodes(1).set("http.load_from", &format!("['{web}/']")).start();
     let load = format!("LOAD <{web}/release.nt> INTO GRAPH");
+    let prune =
+        format!("WITH <urn:g> DELETE {{ {ANY} }} WHERE {{ {ANY} MINUS {{ GRAPH <urn:new> {{ {ANY} }} }} }}");
     for (text, is_refused) in [
         (format!("CLEAR GRAPH <urn:g> ; {load} <urn:g>"), true),
         (format!("DROP ALL ; {load} <urn:g>"), true),
         (format!("DELETE WHERE {{ GRAPH <urn:g> {{ ?s ?p ?o }} }} ; {load} <urn:g>"), true),
         (format!("{load} <urn:stage> ; MOVE <urn:stage> TO <urn:g>"), true),
+        (format!("{load} <urn:new> ; {prune} ; ADD <urn:new> TO <urn:g> ; DROP GRAPH <urn:new>"), true),
+        (format!("{load} <urn:new> ; {prune} ; DROP GRAPH <urn:new>"), true),
+        (
+            format!(
+                "WITH <urn:g> DELETE {{ {ANY} }} WHERE {{ {ANY} FILTER(?s != <urn:s0>) }} ; {load} <urn:g>"
+            ),
+            true,
+        ),
+        (format!("WITH <urn:g> DELETE {{ ?s <urn:absent> 1, 2 }} WHERE {{ {ANY} }} ; {load} <urn:g>"), false),
+        (format!("DELETE WHERE {{ GRAPH <urn:g> {{ {ANY} }} }} ; {load} <urn:other>"), false),
         (format!("DROP GRAPH <urn:g> ; {load} <urn:other>"), false),
         (format!("DELETE DATA {{ GRAPH <urn:g> {{ <urn:s999> <urn:p> <urn:o> }} }} ; {load} <urn:g>"), false),
     ] {
@@ -71,4 +85,38 @@ fn a_load_shrinks_a_large_graph_by_a_tenth_at_most_however_it_replaces_it() {
             reply.ok();
         }
     }
+}
+
+/// The status of an `update` of a graph with 2,000 triples, and the graph's size after it. `LOAD` gives the first 1,000.
+fn outcome(is_large: bool, update: &str) -> (u16, usize) {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("half.nt"), release(1000)).unwrap();
+    let url = format!("file://{}", folder.path().display());
+    let builder = Cluster::builder().nodes(1).set("http.load_from", &format!("['{url}']"));
+    let cluster = if is_large { builder.set("logged_quads_max", "1") } else { builder }.start();
+    cluster.update(1, &format!("INSERT DATA {{ GRAPH <urn:g> {{ {} }} }}", release(2000))).ok();
+    let reply =
+        cluster.update(1, &update.replace("LOAD", &format!("LOAD <{url}/half.nt> INTO GRAPH <urn:g>")));
+    assert!(reply.status == 204 || reply.text().contains("cut short"), "{}", reply.text());
+    (reply.status, size(&cluster))
+}
+
+#[test]
+fn a_graph_is_judged_by_its_size_afterwards_whatever_the_load_repeats() {
+    let trim = |triples: usize| {
+        let deleted = &release(1000 + triples)[release(1000).len()..];
+        format!("WITH <urn:g> DELETE {{ {deleted} }} WHERE {{}} ; LOAD")
+    };
+    for is_large in [false, true] {
+        assert_eq!(outcome(is_large, &trim(200)), (204, 1800));
+        assert_eq!(outcome(is_large, &trim(201)), (400, 2000));
+    }
+}
+
+#[test]
+#[should_panic(expected = "is refused needlessly")]
+fn the_deletes_of_a_large_update_count_only_if_they_hit() {
+    let idle = "WITH <urn:g> DELETE { ?o ?p ?s } WHERE { ?s ?p ?o } ; LOAD";
+    assert_eq!(outcome(false, idle), (204, 2000));
+    assert_eq!(outcome(true, idle), (204, 2000), "it is refused needlessly");
 }

@@ -2,7 +2,7 @@
 //!
 //! 1. If a source was [missing](Sources::missing), the update removes no stored triple.
 //! 2. After a [doubt](Sources::doubt), no graph that it wipes and refills ends up smaller.
-//! 3. If it loads a document, no large graph that it wipes and fills [shrinks by much](refuse_cut_release).
+//! 3. If it loads a document, no large graph [shrinks by much](refuse_cut_release), unless it ends up empty.
 //!
 //! They are judged once, on the net effect of all operations, so it does not matter how the update is spelt. Some sound
 //! updates look just like accidents, and their clients must allow the loss. See journal/missing-sources.md.
@@ -114,30 +114,33 @@ pub(super) async fn refuse_cut_release(
     };
     let Some(mut effects) = effects else { return Ok(()) };
     effects.add_clears(changes, sources, None).await?;
-    let filled = effects.iter().filter(|(_, effect)| effect.tally.inserts > 0);
-    let mut judged = Vec::from_iter(filled.filter_map(|(name, Effect { is_cleared, tally, .. })| {
+    let judge = Judge { view: &view, request, sources, changes, is_large: staged.is_some() };
+    let mut judged = Vec::from_iter(effects.iter().filter_map(|(name, effect)| {
         let graph = graph_of(name).filter(|it| view.may_read(it))?;
-        let too_many = (tally.inserts * 100 / KEPT_PERCENT_MIN + 1).max(RELEASE_TRIPLES_MIN);
-        // Deletes can have wiped only a graph that has no more triples than they are.
-        let limit = if *is_cleared { too_many } else { tally.deletes + 1 };
-        let refused = too_many..if *is_cleared { u64::MAX } else { limit };
-        (!refused.is_empty()).then_some((graph, tally.inserts, limit, refused))
+        let may_be_cut = match effect.is_cleared {
+            true => effect.tally.inserts > 0,
+            false => enough_to_spare(effect.tally.removes) > RELEASE_TRIPLES_MIN,
+        };
+        may_be_cut.then_some((graph, name, effect))
     }));
     judged.sort_by_cached_key(|(graph, ..)| in_words(graph));
     for some in judged.chunks(PROBES_AT_ONCE) {
-        let counts = some.iter().map(|(graph, _, limit, _)| count(&view, any_triple_of(graph), *limit));
-        for ((graph, inserts, _, refused), triples) in some.iter().zip(try_join_all(counts).await?) {
-            if refused.contains(&triples) {
-                return Err(Error::Invalid(format!(
-                    "this would replace {} with {inserts} distinct triples, which is under {KEPT_PERCENT_MIN}% of those \
-                     that it has. The document may be cut short. Nothing was changed. If the graph is meant to shrink, \
-                     send the request with allow-loss=true (hexad update --allow-loss)",
-                    in_words(graph)
-                )));
-            }
+        let verdicts = some.iter().map(|(graph, name, effect)| judge.is_cut(graph, *name, effect));
+        if let Some(position) = try_join_all(verdicts).await?.into_iter().position(|it| it) {
+            return Err(Error::Invalid(format!(
+                "this would leave {} with under {KEPT_PERCENT_MIN}% of the triples that it has. The document may be \
+                 cut short. Nothing was changed. If the graph is meant to shrink, send the request with \
+                 allow-loss=true (hexad update --allow-loss)",
+                in_words(&some[position].0)
+            )));
         }
     }
     Ok(())
+}
+
+/// The least size of a graph that can lose so many `triples` without breaking the third rule.
+fn enough_to_spare(triples: u64) -> u64 {
+    (triples * 100).div_ceil(100 - KEPT_PERCENT_MIN)
 }
 
 /// Whether a template inserts into `GRAPH ?g`.
@@ -312,7 +315,7 @@ impl Judge<'_> {
         match (is_source_missing, effect.is_cleared) {
             (true, _) if self.is_large => Ok(count(self.view, triples, 1).await? > 0),
             (true, true) => {
-                Ok(self.compare(name, &triples, &self.changes.inserts, inserts).await?.others > 0)
+                Ok(self.compare(name, &triples, &[&self.changes.inserts], inserts).await?.others > 0)
             }
             (true, false) => self.has_any(&triples, &effect.removed).await,
             (false, true) => Ok(count(self.view, triples, inserts + 1).await? > inserts),
@@ -320,18 +323,41 @@ impl Judge<'_> {
                 Ok((inserts + 1..=deletes).contains(&count(self.view, triples, deletes + 1).await?))
             }
             (false, false) => {
-                let stored = self.compare(name, &triples, &self.changes.deletes, deletes).await?;
+                let deleted = [&self.changes.deletes];
+                let stored = self.compare(name, &triples, &deleted, deletes).await?;
                 Ok(stored.others == 0 && stored.among > inserts)
             }
         }
     }
 
-    /// Reads enough of a graph's `triples` to tell whether all are among the `quads`, of which `count` are in that graph.
+    /// Whether the third rule is broken.
+    async fn is_cut(&self, graph: &GraphName, name: Name<'_>, effect: &Effect) -> Result<bool> {
+        let (triples, GraphTally { removes, inserts, .. }) = (any_triple_of(graph), effect.tally);
+        let too_many = |left: u64| (left * 100 / KEPT_PERCENT_MIN + 1).max(RELEASE_TRIPLES_MIN);
+        if effect.is_cleared {
+            return Ok(count(self.view, triples, too_many(inserts)).await? == too_many(inserts));
+        }
+        let before = count(self.view, triples.clone(), enough_to_spare(removes)).await?;
+        let left_at_least = before.saturating_sub(removes).max(inserts);
+        if before == enough_to_spare(removes) || before < too_many(left_at_least) {
+            return Ok(false);
+        }
+        let left = match self.is_large {
+            true => left_at_least,
+            false => {
+                let Changes { deletes, inserts: inserted, .. } = self.changes;
+                inserts + self.compare(name, &triples, &[deletes, inserted], before).await?.others
+            }
+        };
+        Ok(left > 0 && before >= too_many(left))
+    }
+
+    /// Reads up to one more than `count` of a graph's `triples`, to tell which are among the `quads`.
     async fn compare<'a>(
         &'a self,
         name: Name<'_>,
         triples: &GraphPattern,
-        quads: &'a FxHashSet<Quad>,
+        quads: &'a [&'a FxHashSet<Quad>],
         count: u64,
     ) -> Result<Comparison<'a>> {
         let terms = &self.changes.terms;
@@ -363,7 +389,7 @@ impl Judge<'_> {
 /// Counts the triples of a graph that are among some quads, and the others.
 struct Comparison<'a> {
     terms: &'a Placeholders,
-    quads: &'a FxHashSet<Quad>,
+    quads: &'a [&'a FxHashSet<Quad>],
     graph: Option<Id>,
     among: u64,
     others: u64,
@@ -380,7 +406,10 @@ impl AnswerSink for Comparison<'_> {
                 graph: self.graph?,
             })
         };
-        let among = (0..rows.rows).filter_map(quad).filter(|quad| self.quads.contains(quad)).count();
+        let among = (0..rows.rows)
+            .filter_map(quad)
+            .filter(|quad| self.quads.iter().any(|it| it.contains(quad)))
+            .count();
         self.among += among as u64;
         self.others += (rows.rows - among) as u64;
         Ok(())
