@@ -18,9 +18,15 @@ So a renamed variable, a bound `EXISTS` and a look-up after the `GRAPH` are no c
 
 A graph that is picked by its own triples, as in `GRAPH ?g { ?g :version "typo" … }`, is not asked for: that is a pattern without a match. Nor is one whose pointer is left unbound, since the clause then reads all graphs.
 
-**Cost.** An `INSERT` with such a look-up, in a request that removes triples, now gets a 400 if the look-up also finds something that is no graph. So does one with an alternative that no graph passes.
+**Cost.** Any other `INSERT` with such a look-up, in a request that removes triples, now gets a 400 if the look-up also finds something that is no graph. So does one with an alternative that no graph passes.
 The [eight sound idioms](bugs/CL1-sources-of-a-graph-variable.md#needless-refusals-kn109) that were refused still are, by reading: each reads a graph without a triple and removes something, as the accidents do. Every sound update of `missing_sources.txt` still commits.
 A check takes one query more for each computed alternative, and one more where the clause has found its graphs by a look-up. That was not timed.
+
+**Three needless refusals,** which the independent test of this design found, are gone. Of its 74 sound updates 15 were refused, and 6 are now. No more of its 93 accidents pass than before.
+
+- A rename is as harmless as a delete, if each deleted triple has all the variables of the `INSERT`: what replaces a triple then depends on no other solution. It must be the only operation, since another could remove what only these inserts would put back.
+- An ascending order by variables of the deleted triples only makes batches. A missing graph can change which batch goes first, but no triple goes that the clause would spare without its `LIMIT`.
+- The alternatives in a `BIND` ask for nothing if only the templates read its value.
 
 **A wrong guess.** The first version treated only `?g` itself as the name, and a copy of it like any other value. The test below showed 24 of 660 accidents passing, all with a renamed variable beside a catalogue. It also took any `LIMIT` for a test, and refused a count over `{ … } UNION { GRAPH ?g … }` in a store without named graphs. Only an order can make a missing graph change which solutions a `LIMIT` keeps.
 

@@ -5,3 +5,5 @@
 - **Cause.** The check chose the parts of the clause that decide `?g` by their form and place.
 - **Fix.** [One rule](../asked-graphs.md), which is judged on the clause's solutions. The same work showed that a subquery's own `?g` was excused if a template wrote to another `?g`.
 - **Tests.** writes: `a_graph_that_is_asked_for_must_exist_however_the_clause_asks`, and five more lines of `missing_sources.txt`. `fixed/LA2-*.py`, `fixed/one-of-two-computed-sources.py` and `fixed/source-renamed-in-a-subquery.py`.
+
+The independent test of this fix found that it refused renames, ordered batches and flags by provenance, although no graph was missing. [They commit again](../asked-graphs.md), which `a_look_up_may_find_other_things_than_graphs_where_a_missing_one_can_only_spare_triples` shows.

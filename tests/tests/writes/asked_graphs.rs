@@ -80,3 +80,60 @@ fn a_graph_that_is_asked_for_must_exist_however_the_clause_asks() {
     }
     assert!(wrong.is_empty(), "{} are wrong:\n{}", wrong.len(), wrong.join("\n"));
 }
+
+#[test]
+fn a_look_up_may_find_other_things_than_graphs_where_a_missing_one_can_only_spare_triples() {
+    let cluster = Cluster::start(1);
+    let update = |text: &str| cluster.update(1, &format!("PREFIX : <urn:> {text}"));
+    let data = "DROP ALL ; INSERT DATA { GRAPH :g { :s :p 1 . :t :p 2 } GRAPH :r { :s :retracted 5 }
+        GRAPH :meta { :r :by :ann ; :at 2 . :paper :by :ann ; :at 1 } }";
+    let mut wrong = Vec::new();
+    for (status, text) in [
+        (204, "REMOVE WHERE { SELECT ?s ?o { READ LOOK_UP } ORDER BY ?s ?o LIMIT 100 }"),
+        (400, "REMOVE WHERE { SELECT ?s ?o { READ LOOK_UP } ORDER BY ?at LIMIT 1 }"),
+        (
+            400,
+            "DELETE { GRAPH :meta { ?x :at ?at } } WHERE { SELECT * { READ LOOK_UP } ORDER BY ?at LIMIT 1 }",
+        ),
+        (204, "REMOVE INSERT { GRAPH :g { ?s :old ?o } } WHERE { READ LOOK_UP }"),
+        (400, "REMOVE INSERT { GRAPH :g { ?s :p ?why } } WHERE { READ LOOK_UP }"),
+        (400, "CLEAR GRAPH :old ; REMOVE INSERT { GRAPH :old { ?s :p ?o } } WHERE { READ LOOK_UP }"),
+        (204, "REMOVE INSERT { GRAPH :g { ?s :draft ?flag } } WHERE { READ FLAG }"),
+        (400, "REMOVE INSERT { GRAPH :g { ?s :p ?why } } WHERE { READ FLAG FILTER(?flag) }"),
+        (400, "REMOVE INSERT { GRAPH :g { ?s :p ?why } } WHERE { READ FLAG VALUES ?flag { true } }"),
+    ] {
+        update(data).ok();
+        let reply = update(
+            &text
+                .replace("REMOVE", "DELETE { GRAPH :g { ?s :p ?o } }")
+                .replace("READ", "GRAPH :g { ?s :p ?o } GRAPH ?x { ?s :retracted ?why }")
+                .replace("LOOK_UP", "GRAPH :meta { ?x :by :ann ; :at ?at }")
+                .replace("FLAG", "BIND(STRENDS(STR(?x), ':r') || STRENDS(STR(?x), ':tmp') AS ?flag)"),
+        );
+        let left = cluster.select(1, "SELECT * { GRAPH <urn:g> { ?s <urn:p> ?o } }").len();
+        let is_judged = status == 204 || reply.text().contains("allow-loss");
+        if (reply.status, left) != (status, if status == 204 { 1 } else { 2 }) || !is_judged {
+            wrong.push(format!("{text}\n  {} leaves {left}: {}", reply.status, reply.text()));
+        }
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+/// The status of an update that deletes from `:g`. The catalogue names one graph that exists, and `:absent`.
+fn status_of(text: &str) -> u16 {
+    let cluster = Cluster::start(1);
+    let update = |text: &str| cluster.update(1, &format!("PREFIX : <urn:> {text}"));
+    let catalogue = ":a :by :ann . :absent :by :ann . :next :is :absent";
+    update(&format!(
+        "INSERT DATA {{ GRAPH :g {{ :s :p 1 }} GRAPH :a {{ :s :is :ok }} GRAPH :meta {{ {catalogue} }} }}"
+    ))
+    .ok();
+    update(&format!("DELETE {{ GRAPH :g {{ ?s ?p ?o }} }} WHERE {{ GRAPH :g {{ ?s ?p ?o }} {text} }}")).status
+}
+
+#[test]
+#[should_panic(expected = "is refused needlessly")]
+fn a_look_up_inside_exists_may_find_other_things_than_graphs() {
+    let test = "FILTER EXISTS { GRAPH ?x { ?s :is :ok } GRAPH :meta { ?x :by :ann } }";
+    assert_eq!(status_of(test), 204, "it is refused needlessly");
+}

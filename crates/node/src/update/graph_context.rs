@@ -8,9 +8,10 @@ use std::ptr;
 
 use hexad_sparql::{operands, operands_mut};
 use rustc_hash::{FxHashMap, FxHashSet};
-use spargebra::algebra::{Expression, GraphPattern};
+use spargebra::algebra::{Expression, GraphPattern, OrderExpression};
 use spargebra::term::{NamedNodePattern, Variable};
 
+use super::local_names::written_name;
 use super::sources::{has_part, parts_of};
 
 /// What must be known of the graph to evaluate something.
@@ -19,6 +20,13 @@ pub(super) enum Need {
     Nothing,
     Name,
     Triples,
+}
+
+/// What an operation does with the solutions of its clause.
+pub(super) enum Purpose<'a> {
+    /// It removes triples that have these variables. Whatever it inserts follows from each of those triples alone.
+    Removal(Vec<&'a Variable>),
+    Other,
 }
 
 #[derive(Clone, PartialEq)]
@@ -70,7 +78,7 @@ impl<'a> Context<'a> {
         clause: &'a GraphPattern,
         read: &'a GraphPattern,
         variable: &'a Variable,
-        inserts: bool,
+        purpose: &'a Purpose<'a>,
     ) -> (Self, Vec<&'a GraphPattern>) {
         let context = Self {
             variable,
@@ -80,7 +88,7 @@ impl<'a> Context<'a> {
             is_tested: false,
             is_in_union: false,
         };
-        let mut walk = Walk { context, read, found: Vec::new(), depth: 0, inner: VecDeque::new() };
+        let mut walk = Walk { context, read, purpose, found: Vec::new(), depth: 0, inner: VecDeque::new() };
         walk.add(clause, None);
         while let Some((pattern, condition, graph)) = walk.inner.pop_front() {
             walk.context.is_tested = true;
@@ -95,7 +103,7 @@ impl<'a> Context<'a> {
         let depth = reads.clone().find(|(it, _)| ptr::eq(*it, read)).map(|(_, depth)| depth);
         let group = reads.filter(|(_, at)| Some(*at) == depth).map(|(it, _)| it).collect();
         // Where a missing graph can only spare triples, the clause may well describe other things than graphs.
-        let is_harmless = !context.is_tested && !inserts;
+        let is_harmless = !context.is_tested && matches!(purpose, Purpose::Removal(_));
         context.weigh(&found, is_harmless);
         if is_harmless {
             context.alternatives.clear();
@@ -168,7 +176,14 @@ impl<'a> Context<'a> {
                 if need == Need::Name && matches!(value, Expression::Variable(it) if self.is_name(it)) {
                     self.copies.push(variable.clone());
                 }
-                self.add_alternatives(value, false, &needs);
+                // Where it only gives the templates a value, it chooses no graph.
+                let is_reader = |it: &Found<'_>| match it {
+                    Found::Step(other) => !ptr::eq(other, step) && other.variables().contains(&variable),
+                    _ => matches!(it, Found::Aggregate(_)),
+                };
+                if self.is_tested || found.iter().any(is_reader) {
+                    self.add_alternatives(value, false, &needs);
+                }
             }
             step.binds().into_iter().for_each(|it| lower(&mut needs, it, need));
             self.steps.extend((need < Need::Triples).then(|| (step.clone(), need)));
@@ -296,6 +311,7 @@ type Graph<'a> = Option<&'a NamedNodePattern>;
 struct Walk<'a> {
     context: Context<'a>,
     read: &'a GraphPattern,
+    purpose: &'a Purpose<'a>,
     found: Vec<Found<'a>>,
     depth: usize,
     /// The `EXISTS`, `MINUS` or `OPTIONAL` that has the read, with the last one's condition. It comes after all around it.
@@ -306,6 +322,14 @@ impl<'a> Walk<'a> {
     fn descend(&mut self, pattern: &'a GraphPattern, graph: Graph<'a>) {
         self.depth += 1;
         self.add(pattern, graph);
+    }
+
+    /// Whether an `order` only lines up the triples that are to be removed. Any other may rank the graphs.
+    fn makes_batches(&self, order: &[OrderExpression]) -> bool {
+        let Purpose::Removal(removed) = self.purpose else { return false };
+        let is_removed = |key: &OrderExpression| matches!(key, OrderExpression::Asc(Expression::Variable(it)) if removed.contains(&it));
+        let is_name = |it: &&Variable| written_name(it) == written_name(self.context.variable);
+        !removed.iter().any(is_name) && order.iter().all(is_removed)
     }
 
     fn add(&mut self, pattern: &'a GraphPattern, graph: Graph<'a>) {
@@ -354,7 +378,9 @@ impl<'a> Walk<'a> {
                 self.depth = depth;
                 match pattern {
                     P::Union { .. } => self.context.is_in_union = true,
-                    P::OrderBy { .. } => self.context.is_tested = true,
+                    P::OrderBy { expression, .. } => {
+                        self.context.is_tested |= !self.makes_batches(expression)
+                    }
                     P::Group { variables, aggregates, .. } => {
                         self.context.is_tested |= !variables.contains(self.context.variable);
                         self.found.extend(aggregates.iter().map(|(it, _)| Found::Aggregate(it)));

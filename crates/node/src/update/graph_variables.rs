@@ -14,7 +14,7 @@ use rustc_hash::FxHashSet;
 use spargebra::algebra::{Expression, Function, GraphPattern};
 use spargebra::term::{GroundTerm, NamedNode, Variable};
 
-use super::graph_context::{Context, Need, Step, graph_variable, subexpressions, variables_of};
+use super::graph_context::{Context, Need, Purpose, Step, graph_variable, subexpressions, variables_of};
 use super::local_names::{with_local_names, written_name};
 use super::sources::parts_of;
 use super::view::View;
@@ -41,12 +41,17 @@ pub(super) struct GraphVariables<'a> {
     /// Those that a template writes to.
     targets: Vec<&'a Variable>,
     has_using: bool,
-    inserts: bool,
+    purpose: Purpose<'a>,
 }
 
 impl<'a> GraphVariables<'a> {
-    pub fn new(clause: &'a GraphPattern, targets: Vec<&'a Variable>, has_using: bool, inserts: bool) -> Self {
-        Self { written_clause: clause, clause: with_local_names(clause), targets, has_using, inserts }
+    pub fn new(
+        clause: &'a GraphPattern,
+        targets: Vec<&'a Variable>,
+        has_using: bool,
+        purpose: Purpose<'a>,
+    ) -> Self {
+        Self { written_clause: clause, clause: with_local_names(clause), targets, has_using, purpose }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -99,7 +104,7 @@ impl<'a> GraphVariables<'a> {
             if groups > CHECKS_MAX {
                 return Err(Error::Invalid(format!("over {CHECKS_MAX} groups have it")));
             }
-            let (mut context, group) = Context::of(&self.clause, read, variable, self.inserts);
+            let (mut context, group) = Context::of(&self.clause, read, variable, &self.purpose);
             reads.retain(|it| !ptr::eq(*it, read) && !group.iter().any(|other| ptr::eq(*it, *other)));
             context.steps = connected(&context.steps, vec![variable]);
             // `{ … } UNION { GRAPH ?g { … } }` looks in whatever graphs the store has, and asks for none.

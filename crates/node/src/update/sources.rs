@@ -7,11 +7,13 @@ use spargebra::algebra::{
     AggregateExpression, Expression, GraphPattern, GraphTarget, OrderExpression, QueryDataset,
 };
 use spargebra::term::{
-    GraphName, GraphNamePattern, GroundQuadPattern, NamedNode, NamedNodePattern, Quad, QuadPattern, Variable,
+    GraphName, GraphNamePattern, GroundQuadPattern, GroundTermPattern, NamedNode, NamedNodePattern, Quad,
+    QuadPattern, TermPattern, Variable,
 };
 
 use super::attempt::any_triple_of;
 use super::changes::Changes;
+use super::graph_context::Purpose;
 use super::graph_variables::{GraphVariables, Unfound};
 use super::reads::{Graphs, Read, reads_of};
 use super::view::View;
@@ -31,9 +33,14 @@ pub(super) struct Sources {
     filled: FxHashMap<GraphTarget, usize>,
     present: FxHashMap<GraphTarget, usize>,
     clock: usize,
+    is_one_operation: bool,
 }
 
 impl Sources {
+    pub fn new(operations: usize) -> Self {
+        Self { is_one_operation: operations == 1, ..Self::default() }
+    }
+
     pub fn note_missing(&mut self, what: impl FnOnce() -> String) {
         self.missing.get_or_insert_with(what);
     }
@@ -77,7 +84,7 @@ impl Sources {
                 clause.pattern,
                 targets.collect(),
                 clause.using_named().is_some(),
-                !insert.is_empty(),
+                self.purpose_of(delete, insert),
             )
         });
         if let Some(sources) = sources.filter(|it| !it.is_empty()) {
@@ -135,6 +142,29 @@ impl Sources {
         self.clock += 1;
         self.filled.extend(filled().map(|graph| (target_of(graph), self.clock)));
         Ok(())
+    }
+
+    fn purpose_of<'a>(&self, delete: &'a [GroundQuadPattern], insert: &[QuadPattern]) -> Purpose<'a> {
+        macro_rules! variables {
+            ($quad:expr, $term:ident) => {
+                [
+                    if let $term::Variable(it) = &$quad.subject { Some(it) } else { None },
+                    if let NamedNodePattern::Variable(it) = &$quad.predicate { Some(it) } else { None },
+                    if let $term::Variable(it) = &$quad.object { Some(it) } else { None },
+                    if let GraphNamePattern::Variable(it) = &$quad.graph_name { Some(it) } else { None },
+                ]
+            };
+        }
+        let removed = Vec::from_iter(delete.iter().map(|quad| variables!(quad, GroundTermPattern)));
+        let inserted =
+            FxHashSet::from_iter(insert.iter().flat_map(|quad| variables!(quad, TermPattern)).flatten());
+        // Another operation may remove what only these inserts would put back.
+        let is_rewrite = self.is_one_operation
+            && inserted.iter().all(|it| removed.iter().all(|quad| quad.contains(&Some(it))));
+        match insert.is_empty() || is_rewrite {
+            true => Purpose::Removal(removed.into_iter().flatten().flatten().collect()),
+            false => Purpose::Other,
+        }
     }
 
     pub fn note_idle_insert(&mut self, clause: &Clause<'_>) {
