@@ -16,4 +16,4 @@ A review of the code found that. No run has filled them all at once, so no overr
 Scaling all down alike would have taken over a quarter from the derived structures, which matter most for speed. The verdicts need a number of bytes and not a share: their cache forgets all when it is full, and must hold 100,000 graphs on the smallest node.
 Letting each cache ask the pool would waste nothing, but five of them take their room at the start, and cannot give it back.
 
-**What it costs** was not measured. The ids of terms took their eighth at the start, so the blocks gain a sixteenth.
+**What it costs** was not timed, but at 10 billion triples [no node reached the smaller share](tail-on-hubs.md#what-was-not-the-cause). The ids of terms took their eighth at the start, so the blocks gain a sixteenth.

@@ -22,7 +22,7 @@ The staying alone gave 19.0 against 16.1, and 14.4 against 11.4, in one run. The
 Such a count must read each of the hub's trials, so it still grows with the graph. It needs the column of phases to be quick: until that is made, it takes 60 to 90 ms and every block of the predicate.
 
 **The model does not explain the p99 of 1.5 s.** A shard's part takes 10 ms warm and 100 ms cold. By the cost model the plan is the same at 133 shards, and I found no other.
-On 39 machines the subtrees' p99 was 95 ms before this change and 274 to 475 after it, in a run during which the replicas were building their star files. The cause was not traced.
+On 39 machines the subtrees' p99 was 95 ms before this change and 274 to 475 after it, in a run during which the replicas were building their star files. The cause was [found later](tail-on-hubs.md).
 
 The two templates of seed 6203 that were slow, medium-5 and long-9, start from the same hub, and read each trial's label or papers. No plan avoids that. Among the 15 heaviest templates of seeds 1 to 12 I saw one bad plan:
 a join's estimate allowed twice for a filter on its key, so that scanning a whole predicate seemed to halve all later work. With that mended, and the quicker lists, the query went from 105 to 83 ms.

@@ -6,7 +6,7 @@
 
 **Cause.** A node that lacks a count asks the census's keeper, and is given the 256 most popular counts as well. The census handed all of them to its caller.
 The planner weighs the hubs among some rows by adding up the counts that it gets, so the hub seemed to have more entries than its predicate. The plan then scanned both predicates whole.
-Each node did that for each hub, whenever it lacked the hub's count.
+Each node did that for each hub, if it lacked the hub's count and had fetched no counts for a second.
 
 **Fix.** The census gives one count for each question, and no others. Its other callers look their counts up by question, and were not affected.
 
