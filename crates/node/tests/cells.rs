@@ -2,17 +2,16 @@
 
 use std::time::Duration;
 
-use hexad_model::NodeId;
+use hexad_model::{Band, Bucket, NodeId};
 use hexad_node::Node;
-use hexad_node::testing::{TestCluster, TestConfig, count_rows};
+use hexad_node::load::{Call, SetBands};
+use hexad_node::testing::{TestCluster, count_rows};
 use hexad_runtime::sim::{self, World};
 use hexad_scheduler::Peers;
 use tokio::time::{Instant, sleep};
 
 const NODES: NodeId = 42;
-/// The first are few enough to send each other rows, and the second are not.
-const NARROW_SHARDS: usize = 14;
-const WIDE_SHARDS: usize = 28;
+const BAND_BUCKETS: Bucket = 1_700;
 const ENTRY: NodeId = 40;
 /// So many that rows wait at relays, whatever the order of the joins.
 const SUBJECTS: usize = 4_000;
@@ -20,19 +19,34 @@ const PING_TIME_MAX: Duration = Duration::from_millis(10);
 const DEGREE: usize = 2;
 const PATHS: usize = SUBJECTS * DEGREE.pow(3);
 
-fn at_both_widths(seed: u64, test: impl AsyncFn(World, usize)) {
-    for shards in [NARROW_SHARDS, WIDE_SHARDS] {
-        println!("{shards} shards");
-        sim::run(seed, async |world| test(world, shards).await);
+/// How many of the shards have the graph.
+#[derive(Debug, Clone, Copy)]
+enum Width {
+    All,
+    /// So few that they send each other rows.
+    Band,
+}
+
+fn at_both_widths(seed: u64, test: impl AsyncFn(World, Width)) {
+    for width in [Width::All, Width::Band] {
+        println!("{width:?}");
+        sim::run(seed, async |world| test(world, width).await);
     }
 }
 
-async fn start(world: &World, shards: usize) -> TestCluster {
-    TestCluster::start_with(world, TestConfig { shards: Some(shards), ..TestConfig::new(NODES) }).await
+async fn start(world: &World, width: Width) -> TestCluster {
+    let cluster = TestCluster::start(world, NODES).await;
+    if let Width::Band = width {
+        SetBands(vec![Band::new(String::from("<x:"), 0, BAND_BUCKETS)])
+            .answer(&cluster.node(1))
+            .await
+            .unwrap();
+    }
+    cluster
 }
 
-async fn loaded(world: &World, shards: usize) -> TestCluster {
-    let (cluster, mut triples) = (start(world, shards).await, Vec::new());
+async fn loaded(world: &World, width: Width) -> TestCluster {
+    let (cluster, mut triples) = (start(world, width).await, Vec::new());
     for from in 0..SUBJECTS {
         let edge = |step| [format!("<x:{from}"), "<x:p".into(), format!("<x:{}", (from + step) % SUBJECTS)];
         triples.extend((1..=DEGREE).map(edge));
@@ -45,6 +59,12 @@ async fn loaded(world: &World, shards: usize) -> TestCluster {
 fn members(cluster: &TestCluster) -> impl Iterator<Item = NodeId> {
     let zone = cluster.config.member(ENTRY).zone;
     (1..ENTRY).filter(move |&id| cluster.config.member(id).zone == zone && !cluster.config.node(id).me.voter)
+}
+
+fn has_rows(entry: &Node, id: NodeId, width: Width) -> bool {
+    let layout = entry.log().layout();
+    let mut band = layout.placement.shards().iter().filter(|shard| shard.id.start < BAND_BUCKETS);
+    matches!(width, Width::All) || band.any(|shard| shard.serving().any(|node| node == id))
 }
 
 async fn paths(node: &Node) -> usize {
@@ -60,10 +80,10 @@ async fn forgive(node: &Node, id: NodeId) {
 
 #[test]
 fn the_entry_node_learns_which_member_is_frozen() {
-    sim::run(1, async |world| {
-        let cluster = loaded(&world, NARROW_SHARDS).await;
+    at_both_widths(1, async |world, width| {
+        let cluster = loaded(&world, width).await;
         let entry = cluster.node(ENTRY);
-        for victim in members(&cluster) {
+        for victim in members(&cluster).filter(|&id| has_rows(&entry, id, width)) {
             let failed_before = entry.failed_attempts();
             world.pause(victim);
             assert_eq!(paths(&entry).await, PATHS);
@@ -93,8 +113,8 @@ fn the_entry_node_learns_which_member_is_frozen() {
 
 #[test]
 fn a_member_that_restarts_in_mid_query_loses_no_rows() {
-    at_both_widths(2, async |world, shards| {
-        let cluster = loaded(&world, shards).await;
+    at_both_widths(2, async |world, width| {
+        let cluster = loaded(&world, width).await;
         let entry = cluster.node(ENTRY);
         assert_eq!(paths(&entry).await, PATHS);
         let began = Instant::now();
@@ -117,8 +137,8 @@ fn a_member_that_restarts_in_mid_query_loses_no_rows() {
 
 #[test]
 fn a_query_that_waited_for_an_election_does_not_also_wait_for_the_old_leader() {
-    at_both_widths(3, async |world, shards| {
-        let cluster = loaded(&world, shards).await;
+    at_both_widths(3, async |world, width| {
+        let cluster = loaded(&world, width).await;
         let leader = cluster.leader().unwrap();
         let zone = |id| cluster.config.member(id).zone;
         let entry = cluster.node((1..=NODES).rfind(|&id| zone(id) == zone(leader)).unwrap());
@@ -131,8 +151,8 @@ fn a_query_that_waited_for_an_election_does_not_also_wait_for_the_old_leader() {
 /// One of `?b` has far more edges than the planner expects of any, so its task sends them to relays while the others return theirs.
 #[test]
 fn rows_that_came_back_are_joined_by_those_that_waited_at_a_relay() {
-    at_both_widths(4, async |world, shards| {
-        let cluster = start(&world, shards).await;
+    at_both_widths(4, async |world, width| {
+        let cluster = start(&world, width).await;
         let triple =
             |s: String, p: &str, o: String| [format!("<x:{s}"), format!("<x:{p}"), format!("<x:{o}")];
         let (starts, usual, most) = (100, 30, 6_000);
@@ -150,15 +170,17 @@ fn rows_that_came_back_are_joined_by_those_that_waited_at_a_relay() {
     });
 }
 
-#[test]
-fn a_large_stage_on_few_shards_takes_one_round_trip() {
+/// Of a chain of five hops, of which the fourth gives 10,000 rows.
+fn round_trips(width: Width) -> u32 {
     const ONE_WAY: Duration = Duration::from_millis(10);
-    const STAGES: u32 = 3;
+    const FAN_OUT: usize = 10;
     sim::run(5, async |world| {
-        let cluster = loaded(&world, NARROW_SHARDS).await;
+        let cluster = start(&world, width).await;
+        let edge = |it| [format!("<x:{}", it / FAN_OUT), "<x:p".into(), format!("<x:{}", it % SUBJECTS)];
+        cluster.insert(ENTRY, &Vec::from_iter((0..SUBJECTS * FAN_OUT).map(edge))).await.unwrap();
         let (entry, mut took) = (cluster.node(ENTRY), Duration::MAX);
-        let count = "{ SELECT (COUNT(*) AS ?n) { ?a <x:p> ?b . ?b <x:p> ?c . ?c <x:p> ?d . ?d <x:p> ?e } }";
-        let pattern = format!("{count} FILTER(?n = {})", PATHS * DEGREE);
+        let chain = "<x:1> <x:p> ?a . ?a <x:p> ?b . ?b <x:p> ?c . ?c <x:p> ?d . ?d <x:p> ?e";
+        let pattern = format!("{{ SELECT (COUNT(*) AS ?n) {{ {chain} }} }} FILTER(?n = {})", FAN_OUT.pow(5));
         world.fix_delay(ONE_WAY);
         // The first ones open the connections.
         for _ in 0..5 {
@@ -166,6 +188,12 @@ fn a_large_stage_on_few_shards_takes_one_round_trip() {
             assert_eq!(count_rows(&entry, &pattern).await, 1);
             took = began.elapsed();
         }
-        assert_eq!(took.div_duration_f64(2 * ONE_WAY) as u32, STAGES);
-    });
+        took.div_duration_f64(2 * ONE_WAY) as u32
+    })
+}
+
+#[test]
+fn a_large_stage_on_few_shards_needs_no_trip_to_a_head() {
+    let (wide, narrow) = (round_trips(Width::All), round_trips(Width::Band));
+    assert!(narrow <= 5 && wide > narrow, "{narrow} round trips, and {wide} on all shards");
 }

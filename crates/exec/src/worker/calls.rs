@@ -65,9 +65,11 @@ impl Context {
             || shards.map(|shard| self.header.node(shard)).collect::<FxHashSet<_>>().len() <= nodes_max
     }
 
-    /// Whether so many senders of rows need no head, or so many receivers no shuffle relay.
+    /// Whether so many senders of rows need no head, or so many receivers no shuffle relay. Most of a cluster's shards are never
+    /// few: its cells then share the rows evenly, so the further messages would gain nothing.
     pub fn are_few_shards(&self, shards: usize) -> bool {
-        shards as f64 <= self.worker.tuned(FEW_SHARDS_MAX).min(FEW_SHARDS_MAX)
+        let shards_max = FEW_SHARDS_MAX.min(self.shards() as f64 / 2.0);
+        shards as f64 <= self.worker.tuned(shards_max).min(FEW_SHARDS_MAX)
     }
 
     /// How many of these `calls`, which start tasks, may be under way.
