@@ -24,7 +24,7 @@ A call was late only at twice the time that nine in ten of its kind take, and a 
 While more than half are out, none is late, so large work no longer drains the budget. Stages, text and a head's calls are all waves.
 The budget also grows by twenty hedges a second, so a node that is seldom asked can hedge every straggler, and a busy one adds a fiftieth to its packets.
 
-**[Rows pass through the entry node](../crates/exec/src/dispatch/direct.rs) if it has room,** where they would have waited at shuffle relays. Every task then carries its input, so any replica can run it, and the last grouping needs no stage.
+**With `carry_wide_stages`, rows passed through the entry node if it had room,** where they would have waited at shuffle relays. Every task then carries its input, so any replica can run it, and the last grouping needs no stage.
 The room is reserved beforehand. It is for up to 4 MiB of expected rows, and a 256th of the memory for queries. Larger stages, and those on more than 48 nodes, go through heads as before.
 
 ## What it gains
@@ -46,8 +46,8 @@ The third row agrees with the real machines: without waves, direct calls gain no
 
 **The price** is that a chain's rows load its entry node, about 350 kB each way for the largest stage. The scenario `hops` lets 5% of the bytes of "evidence count" reach that node. It was not run again, but would miss that on 13 to 48 shards, or with bands.
 
-**So it is off by default,** as `carry_wide_stages`, and waves are on. [39 real machines](runs/small-clusters.md) ran with both: the median of "gene to trials" was 77 and 64 ms, against 75 with neither, which is within what machines differ.
-The full size should be run with it on and off. With `scramble_plans`, half of all attempts run with it on, so the fuzzers and the simulation cover both.
+**So it was off by default,** as `carry_wide_stages`, and waves are on. [39 real machines](runs/small-clusters.md) ran with both: the median of "gene to trials" was 77 and 64 ms, against 75 with neither, which is within what machines differ.
+It has since been [deleted](#narrow-stages). 5c7501b7 still has it.
 
 ## What did not help
 
@@ -79,6 +79,59 @@ For a few minutes, returned rows were cut by shard as they came back. If other t
 Reading found it, and no test had. The early cut is gone, the head asserts that it replaces nothing, and `cells.rs` has a stage that is meant to end both ways.
 
 `scripts/delayed` got the same model for real processes, but has given no figure: 399 nodes cannot open their connections through its one process.
+
+## Narrow stages
+
+On 99 real machines with 10 billion triples, `carry_wide_stages` took "gene to trials" from 81 to 68 and 71 ms, and "all paths" from 259 to 205 and 184. `explain=analyze` showed where it gained:
+
+| stage of "evidence count" | tasks | rows that it gives | ms, without the setting |
+| --- | --- | --- | --- |
+| three direct ones | 1, 5, 6 | 10, 121, 1,277 | 3 to 5 each |
+| papers | 6 | 12,723 | 7 to 12 |
+| **trials** | 12 | 126,712 | **27 to 41** |
+| the class test | 10 | 11,331 | 10 to 27; for "all paths" 23 to 70 |
+
+**With bands, a hop's senders lie in one cell and its receivers in another.** So one head took in all the rows, and passed them to one relay. Rows beyond a batch's 65,536 went through a further head, and were acknowledged: eight legs in all.
+The rules for heads had been made for hashing, where all cells share a hop.
+
+**Now [few shards](../crates/exec/src/worker/calls.rs) exchange rows as a small cluster does.** Up to 16 tasks are called directly, and rows for up to 16 shards go straight there, one way, while the report goes to the entry node. That is two legs,
+and no node passes more than its share. The entry node gets no more rows than before.
+
+These are real processes under `scripts/delayed`: 99 nodes with bands and 30 million triples, on four cores of a machine with a load of 50 to 140. One build switched between the ways. Each cell is "gene to trials"; "evidence count", as medians in ms.
+
+| a round trip of 2 ms, 100 µs a packet, and stalls | heads | narrow stages | through the entry node |
+| --- | --- | --- | --- |
+| for 9% of the time, 12 ms each; the benchmark at 8/s, 25 s for each way | 101; 114 | **77; 91** | 65; 85 |
+| the same stalls; one heavy gene, the ways in turn 12 times, twice | 195; 183 and 201; 162 | **127; 127** and **118; 113** | 111; 155 and 119; 144 |
+| for 3%, 60 ms each; in turn 20 times | 101; 114 | **88; 96** | 61; 78 |
+| the same, in turn 30 times | 104; 135 | **97; 114** | |
+
+With a delay alone, "all paths" sent its status line after 75 ms in place of 95. So narrow stages have most of the setting's gain where stalls are short, and under half where they are long.
+
+**The price is messages:** a chain takes 340 in place of 270. On 16 hashed shards the main mix sent 7 and 22% more, and was no quicker that we could show. So more than half of a cluster's shards never count as few.
+
+A stand-in in another zone has to dial its receivers, and waited for that, even for the node that it replaced. It was then outrun and shunned, which `the_entry_node_learns_which_member_is_frozen` showed. A task now leaves a batch to its dial.
+
+### What did not pay
+
+**Spares.** Rows that wait at a shard pin its task. In [a patch](variants/spares-for-narrow-stages.patch), each sender also leaves a copy at its cell's relay, from which a stand-in fetches. A frozen member then restarts no query, unless it is a relay.
+It doubles the bytes of a hop. The means in ms, without and with it:
+
+| stalls | gene to trials | evidence count |
+| --- | --- | --- |
+| 3%, 60 ms each, in up to three runs | 106 and 89; 115 and 120 | 114 and 109; 134 and 138; 138 and 115 |
+| 7%, 20 ms each | 99 and 98 | 116 and 112 |
+
+That is from 17% quicker to 4% slower. On the real machines, the setting, which makes every task repeatable, gave "gene to trials" a p99 of 183 and 240 ms against 232. So spares are worth another try only where stalls are long.
+
+| also tried | |
+| --- | --- |
+| Letting 256 KiB of a large stage return to the entry node, in place of 64. | 68 and 76 ms in the first row above. But that is the hop of 10,000 rows, and joins are to stay among the shards. |
+| A wave that is late once half of it is answered. | No gain. |
+| On 133 shards, calling up to 48 tasks directly. | 87; 79 against 83; 77. |
+| There, members that send over 8 KiB on themselves. | 86; 86, and up to 2,000 messages for a stage, since their batches were acknowledged. |
+
+**So the full size gains nothing from this:** its bands have 24, 47 and 34 shards, and 83; 83 became 83; 77 there. Its largest hop still passes three heads and two or three relays.
 
 ## Not done
 
