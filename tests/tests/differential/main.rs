@@ -24,6 +24,7 @@ mod refills;
 mod requests;
 mod scans;
 mod shrink;
+mod summaries;
 mod templates;
 mod tops;
 mod totals;

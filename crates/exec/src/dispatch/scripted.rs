@@ -15,17 +15,25 @@ use hexad_text::Word;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::census::{Question, Tally};
+use super::census::{Question, Tally, stored_ids};
 use super::{
     Branch, Committed, Dispatch, EdgeCopy, EdgeSet, Estimates, Estimator, Outcome, Prefix, Relation,
     ShardLayout, Spent, Stage, Start,
 };
+use crate::budget::Limits;
 use crate::operator::{Copies, Federation, GraphState, Scope, Site, Terms, Verdicts, Workspace};
 use crate::physical::{Dataset, ENTRY, RelationId, Route, ShardIndex, Test};
 use crate::rows::{Batch, Buffer};
 
 pub(crate) const SHARDS: usize = 4;
 const COMMIT: Commit = 1;
+pub(crate) const LIMITS: Limits = Limits {
+    operator_bytes: 1 << 20,
+    batch_rows: 1_024,
+    scramble_plans: false,
+    spill_bytes: 0,
+    long_tasks: 1,
+};
 
 /// Equal shards without a replica. The first is the near one.
 pub(crate) fn layout() -> ShardLayout {
@@ -158,9 +166,11 @@ impl Estimator for Script<'_> {
         &self,
         _: ShardIndex,
         prefix: Prefix,
-        _: Vec<Range<Id>>,
+        ranges: Vec<Range<Id>>,
     ) -> BoxFuture<'_, Result<u64>> {
-        self.answer("estimate_within", Ok((self.entries)(&prefix).0))
+        // Every object is a term of the dictionary.
+        let entries = if ranges.contains(&stored_ids()) { (self.entries)(&prefix).0 } else { 0 };
+        self.answer("estimate_within", Ok(entries))
     }
 
     fn census(&self, _: Vec<Question>) -> BoxFuture<'_, Result<FxHashMap<Question, Tally>>> {

@@ -325,8 +325,22 @@ pub(crate) struct Ranking {
 
 impl Ranking {
     /// Adds it to a pipeline, before as many of the last operators as treat each row by itself and leave its key alone.
-    pub fn push_down(self, ops: &mut Vec<Op>) {
-        let may_follow = |op: &&Op| match op {
+    pub fn push_down(mut self, ops: &mut Vec<Op>) {
+        let mut position = ops.len();
+        while let Some(op) = ops[..position].last() {
+            match *op {
+                // Where the source is bound, the key has its value. Elsewhere no row is ruled out.
+                Op::Assign { var, value: Operand::Var(from) } if var == self.var => self.var = from,
+                _ if self.may_precede(op) => {}
+                _ => break,
+            }
+            position -= 1;
+        }
+        ops.insert(position, Op::Rank(self));
+    }
+
+    fn may_precede(self, op: &Op) -> bool {
+        match op {
             Op::Match(pattern) => pattern.free().all(|(_, var)| var != self.var),
             Op::Extend { var, .. } | Op::Assign { var, .. } => *var != self.var,
             Op::Filter(_) | Op::Project { .. } | Op::Nested { outcome: Some(_), .. } => true,
@@ -335,8 +349,7 @@ impl Ranking {
                 _ => true,
             }),
             _ => false,
-        };
-        ops.insert(ops.len() - ops.iter().rev().take_while(may_follow).count(), Op::Rank(self));
+        }
     }
 }
 

@@ -11,6 +11,7 @@ use hexad_plan::{Kind, Plan, Slot, Var, VarSet};
 use hexad_runtime::{Pool, stack};
 
 use super::pushdown::Pushdown;
+use super::summary::Grouping;
 use super::{Fragment, Planner, RequiredProperties};
 use crate::budget::Grant;
 use crate::operator;
@@ -223,7 +224,9 @@ impl Planner<'_> {
             }
             Kind::Aggregate { input: inner, keys, aggregates, order } => {
                 let outer = required.outer.intersection(&plan.mentions);
-                Box::pin(self.aggregate(input, inner, keys, aggregates, order, outer))
+                let is_ranked = required.ranked_by.is_some();
+                let grouping = Grouping { input: inner, keys, aggregates, order, is_ranked, home: None };
+                Box::pin(self.aggregate(input, grouping, outer))
             }
             Kind::Select(select) => {
                 Box::pin(self.subquery(input, select, required.outer.intersection(&plan.mentions)))

@@ -342,6 +342,12 @@ impl Fragment {
         })
     }
 
+    /// Whether a filter on text is among the operators that have yet to run.
+    pub fn will_filter_on_text(&self) -> bool {
+        let reads_text = |op: &Op| matches!(op, Op::Filter(filter) if filter.reads_text());
+        self.branches.iter().flat_map(|branch| &branch.ops).any(reads_text)
+    }
+
     /// The route that takes rows with its keys to where its own are, if their values say where that is.
     pub fn route_by_keys(&self) -> Option<Route> {
         match &self.location {

@@ -1,10 +1,11 @@
 //! Solves a group: takes the planner's steps, and asks it again when the rows are not what it expected.
 
 use hexad_model::{Result, Side};
-use hexad_plan::order::{self, Action, Atom, FILTER_SELECTIVITY, Site, Step};
+use hexad_plan::order::{self, Action, Atom, Site, Step};
 use hexad_plan::{Group, Kind, Plan, Slot, Triple, Var, VarSet};
 use hexad_sparql::Expr;
 
+use super::filters::{Moment, only_keeps_apart};
 use super::fragment::FILTER_CAP_FACTOR;
 use super::progress::{Part, Progress};
 use super::pushdown::{Pushdown, Reach};
@@ -17,12 +18,10 @@ use crate::dispatch::{Branch, Start};
 use crate::physical::Op;
 
 /// Before a pattern that multiplies rows by more than this, equal rows are merged.
-const EXPANSION_MIN: f64 = 2.0;
+pub(super) const EXPANSION_MIN: f64 = 2.0;
 /// The plan is made again when a count is out by this factor, unless it is small either way.
 const SURPRISE_FACTOR: f64 = 3.0;
 const SURPRISE_ROWS_MIN: f64 = 100.0;
-/// A filter that reads text waits for any step that is expected to leave no more than this share of the rows.
-const POSTPONING_SELECTIVITY: f64 = 0.7;
 /// Trying an `OPTIONAL` for this many rows costs about as much as a stage.
 const WASTED_ROWS_MAX: f64 = 500.0;
 /// A test that keeps more than this share of the rows saves little shipping.
@@ -78,7 +77,8 @@ impl Planner<'_> {
         ranked_by: Option<Var>,
         has_input: bool,
     ) -> Result<Vec<Atom>> {
-        let filtered = group.filters.iter().flat_map(Expr::columns).chain(ranked_by).collect();
+        let selective = || group.filters.iter().filter(|filter| !only_keeps_apart(filter));
+        let filtered = selective().flat_map(Expr::columns).chain(ranked_by).collect();
         let statistics = self.statistics().of_group(group, has_input);
         let mut atoms = statistics.triple_atoms(&group.triples, &filtered).await?;
         for member in members {
@@ -86,7 +86,7 @@ impl Planner<'_> {
         }
         defer_graphs_that_are_named(&mut atoms, members);
         let texts: VarSet =
-            group.filters.iter().filter(|filter| filter.reads_text()).flat_map(Expr::columns).collect();
+            selective().filter(|filter| filter.reads_text()).flat_map(Expr::columns).collect();
         for atom in &mut atoms {
             atom.columns.iter_mut().for_each(|column| column.is_text_read = texts.contains(column.var));
             let error = 1.0 / self.tuned(1.0);
@@ -210,7 +210,8 @@ impl Planner<'_> {
                 fragment = Box::pin(self.apply_in_place(fragment, pushdown, &kept, reach)).await?;
             }
             let required = pushdown.required().and(&later);
-            fragment = Box::pin(self.filter_on_text(group, &mut progress, fragment, &required, 1.0)).await?;
+            fragment = Box::pin(self.filter_on_text(group, &mut progress, fragment, &required, Moment::Last))
+                .await?;
         }
         let required = pushdown.required();
         for (position, member) in correlated.iter().enumerate() {
@@ -242,32 +243,6 @@ impl Planner<'_> {
         Ok(has_hubs)
     }
 
-    /// Applies the filters on text that the fragment can answer. The rows go to the text if that takes fewer messages,
-    /// though it costs so many `stages`. They keep what is `required`.
-    async fn filter_on_text(
-        &mut self,
-        group: &Group,
-        progress: &mut Progress<'_>,
-        mut fragment: Fragment,
-        required: &RequiredProperties,
-        stages: f64,
-    ) -> Result<Fragment> {
-        let due = progress.filters.iter().find(|(_, read)| read.is_subset(&fragment.certain));
-        if let Some((filter, read)) = due
-            && let [var] = read.to_vec()[..]
-            && !fragment.ends_with_scan_of_object(var)
-            && (self.is_filtered_text_far(&fragment, stages) || self.is_worth_sifting(&fragment, filter))
-            && self.has_text(&group.triples, var).await?
-        {
-            let required = required.and(&progress.filtered).with_cap_times(FILTER_CAP_FACTOR);
-            let rows = fragment.rows;
-            fragment = self.move_home(fragment, var, false, &required).await?;
-            // The estimate allowed for the filter, which the count does not.
-            fragment.rows = rows.clamp(fragment.rows * FILTER_SELECTIVITY, fragment.rows);
-        }
-        Ok(progress.apply_filters(fragment, |_| true))
-    }
-
     /// Applies the costly filters and the waiting operators that are better applied before the first of `steps` than
     /// after it. The rows keep the variables in `later`. Returns false if the steps should be thought over.
     async fn filter_before(
@@ -292,13 +267,12 @@ impl Planner<'_> {
         if (is_leaving || is_growing) && !pushdown.is_empty() {
             fragment = Box::pin(self.apply_in_place(fragment, pushdown, &kept, reach)).await?;
         }
-        let mut own_steps = steps.iter().filter(|other| other.fragment == step.fragment);
         // Rows that go to their text first do what is cheap here, so that they need not come back for it.
         if !progress.filters.is_empty()
             && (is_leaving
                 || step.rows > EXPANSION_MIN * step.rows_before
                 || !self.is_filtered_text_far(&fragment, 1.0))
-            && own_steps.all(|other| other.rows > step.rows_before * self.tuned(POSTPONING_SELECTIVITY))
+            && !self.thins_out_soon(progress, steps)
         {
             let required = pushdown.required().and(&kept);
             fragment = Box::pin(self.filter_on_text(
@@ -306,7 +280,7 @@ impl Planner<'_> {
                 progress,
                 fragment,
                 &required,
-                if is_leaving { 1.0 } else { 2.0 },
+                if is_leaving { Moment::Leaving } else { Moment::Staying },
             ))
             .await?;
         }
@@ -380,7 +354,7 @@ impl Planner<'_> {
         {
             let found =
                 self.match_triple(literals, triple, Side::Object, &progress.required(required)).await?;
-            let found = progress.apply_filters(Fragment { rows: step.rows, ..found }, |_| true);
+            let found = progress.apply_filters(Fragment { rows: step.rows, ..found }, |_, _| true);
             progress.put(step.fragment, found, part);
             return Ok(true);
         }

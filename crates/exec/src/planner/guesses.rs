@@ -62,5 +62,5 @@ pub(super) fn count((order, prefix): Range) -> Count {
         (Order::Pso, _) => (1.0, 1.0),
         (Order::Spo | Order::Sop, _) => (PREDICATES, 1.0),
     };
-    Count { entries, distinct }
+    Count { entries, distinct, densest: None }
 }

@@ -5,7 +5,8 @@
 //! operators so far are run as a stage, and what comes back is counts. Only the final rows come here.
 //!
 //! `graphs` says what the query may read. `evaluate` dispatches on the plan. `group` orders joins with the help of `statistics`, and `triple`
-//! places each one. `correlate` has `OPTIONAL`, `EXISTS` and `MINUS`, `service` has `SERVICE`, `equality` the joins on `=`,
+//! places each one. `filters` says when and where text is read.
+//! `correlate` has `OPTIONAL`, `EXISTS` and `MINUS`, `service` has `SERVICE`, `equality` the joins on `=`,
 //! `range` turns comparisons into seeks, `star` those of them that need no exchange, and `pushdown` tries such stars early. `closure` has the paths,
 //! `cycle` the cyclic joins, and `summary` grouping and the solution modifiers. `moves` decides how rows travel,
 //! and `stage` hands that to a [`Dispatch`]. The planner names shards, and never sees a node.
@@ -19,6 +20,7 @@ mod describe;
 mod equality;
 mod evaluate;
 mod explain;
+mod filters;
 mod first_rows;
 mod first_values;
 mod fragment;

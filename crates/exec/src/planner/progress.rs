@@ -116,10 +116,14 @@ impl<'a> Progress<'a> {
         fragment
     }
 
-    /// Applies each filter that the fragment can answer and that is `wanted`.
-    pub fn apply_filters(&mut self, mut fragment: Fragment, wanted: fn(&Expr) -> bool) -> Fragment {
+    /// Applies each filter that the fragment can answer and that is `wanted`, given what it reads.
+    pub fn apply_filters(
+        &mut self,
+        mut fragment: Fragment,
+        wanted: impl Fn(&Expr, &VarSet) -> bool,
+    ) -> Fragment {
         let certain = fragment.certain.clone();
-        let is_due = |(filter, read): &(&Expr, VarSet)| read.is_subset(&certain) && wanted(filter);
+        let is_due = |(filter, read): &(&Expr, VarSet)| read.is_subset(&certain) && wanted(filter, read);
         if self.filters.iter().any(is_due) {
             for (filter, _) in self.filters.extract_if(.., |filter| is_due(filter)) {
                 fragment = fragment.then(Op::Filter(filter.clone()));
@@ -131,7 +135,7 @@ impl<'a> Progress<'a> {
 
     /// Puts a fragment back, after every cheap filter that it can now answer. `joined` is the part that it took in.
     pub fn put(&mut self, index: usize, fragment: Fragment, joined: usize) {
-        let fragment = self.apply_filters(fragment, |filter| !filter.reads_text());
+        let fragment = self.apply_filters(fragment, |filter, _| !filter.reads_text());
         if let Ok([atom, other]) = self.atoms.get_disjoint_mut([index, joined]) {
             atom.absorb(other);
         }

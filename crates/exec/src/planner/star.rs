@@ -59,6 +59,13 @@ pub(super) fn centres_of_union(plan: &Plan) -> Option<[Var; 2]> {
     Some([first, centres.next().unwrap_or(first)])
 }
 
+/// The variable around which every one of the `arms` is a star for the `rows`.
+fn common_centre(rows: &Fragment, arms: &[Plan]) -> Option<Var> {
+    let mut centres = arms.iter().map(|arm| Star::around(rows, arm)?.centre.var());
+    let first = centres.next()?;
+    first.filter(|_| centres.all(|centre| centre == first))
+}
+
 impl Planner<'_> {
     /// The pattern, if it is a star for the rows of `fragment`, and is best tried as one.
     pub(super) async fn star<'p>(&self, fragment: &Fragment, pattern: &'p Plan) -> Result<Option<Star<'p>>> {
@@ -125,6 +132,13 @@ impl Planner<'_> {
         let mut stars = Vec::new();
         for arm in arms.iter().take(ARMS_MAX) {
             stars.extend(self.star(&rows, arm).await?);
+        }
+        if stars.len() < arms.len()
+            && let Some(centre) = common_centre(&rows, arms)
+        {
+            // Each arm goes on to its text, and would first bring the rows here by itself.
+            rows = self.move_home(rows, centre, true, &required.and(&union.mentions)).await?;
+            rows = if required.cap.is_none() { rows.merge_if_repeated(required.counted) } else { rows };
         }
         if stars.len() < arms.len() || stars.iter().any(|star| star.centre != stars[0].centre) {
             return Ok(Err(rows));

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use hexad_model::{HubState, Id, Order, Result};
-use hexad_plan::order::{self, Access, Atom, Column, Site};
+use hexad_plan::order::{self, Access, Atom, Column, Index, Site};
 use hexad_plan::{Group, Kind, Plan, Slot, Triple, VarSet};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -45,6 +45,8 @@ pub(crate) struct Count {
     pub entries: f64,
     /// Of the column after the prefix.
     pub distinct: f64,
+    /// On the shard that has the most, if that is known.
+    pub densest: Option<f64>,
 }
 
 #[derive(Default)]
@@ -62,7 +64,8 @@ impl Cache {
     /// Keeps what a shard has said of a range: all of it, or one part in `scale`.
     pub fn keep(&self, range: Range, (entries, distinct): (u64, u64), scale: f64) -> Count {
         let [entries, distinct] = [entries, distinct].map(|count| (count as f64 * scale).max(1.0));
-        let (count, now, mut counts) = (Count { entries, distinct }, Instant::now(), self.0.lock());
+        let (count, now, mut counts) =
+            (Count { entries, distinct, densest: None }, Instant::now(), self.0.lock());
         if counts.len() >= KEPT_MAX {
             counts.retain(|_, (_, until)| now < *until);
             if counts.len() >= KEPT_MAX / 2 {
@@ -168,12 +171,17 @@ impl Statistics<'_> {
                 ranges.own.and_then(|(range, _)| counts.get(&range)).map_or(rows, |own| own.entries).max(1.0);
             let mut columns: Vec<Column> = Vec::new();
             for var in triple.vars() {
-                let domain = match Slot::Var(var) {
-                    slot if slot == triple.subject => subjects.distinct,
-                    slot if slot == triple.object => objects.distinct,
-                    // Predicates and graphs are few.
-                    _ => subjects.entries.sqrt().min(100.0),
+                let end = match Slot::Var(var) {
+                    slot if slot == triple.subject => Some(subjects),
+                    slot if slot == triple.object => Some(objects),
+                    _ => None,
                 };
+                // Predicates and graphs are few.
+                let domain = end.map_or_else(|| subjects.entries.sqrt().min(100.0), |end| end.distinct);
+                let index = end.map(|Count { entries, densest, .. }| Index {
+                    entries,
+                    shard_entries: densest.unwrap_or(entries / self.layout.shards() as f64),
+                });
                 if columns.iter().all(|column| column.var != var) {
                     columns.push(Column {
                         var,
@@ -181,6 +189,8 @@ impl Statistics<'_> {
                         domain,
                         filtered: filtered.contains(var),
                         is_text_read: false,
+                        shards: index.map_or(f64::INFINITY, |it| (it.entries / it.shard_entries).max(1.0)),
+                        index,
                     });
                 }
             }
@@ -229,7 +239,8 @@ impl Statistics<'_> {
             for (question, tally) in self.estimator.census(questions.collect()).await? {
                 let [entries, distinct] = [tally.entries, tally.distinct].map(|count| count.max(1) as f64);
                 if !question.is_for_stored {
-                    counts.insert((question.order, question.prefix), Count { entries, distinct });
+                    let densest = Some(tally.densest.1.max(1) as f64);
+                    counts.insert((question.order, question.prefix), Count { entries, distinct, densest });
                 }
             }
         }
@@ -276,7 +287,7 @@ impl Statistics<'_> {
             let inner = self.estimate_inside(plan).await?;
             let rows = inner.rows.max(1.0);
             let column = |var| match inner.column(var) {
-                Some(column) => Column { distinct: column.distinct.min(rows), ..column },
+                Some(column) => Column { distinct: column.distinct.min(rows), index: None, ..column },
                 None => Column::of_unknown_domain(var, rows),
             };
             let access = match plan.kind {
@@ -319,8 +330,18 @@ impl Statistics<'_> {
             Kind::Closure(closure) if plan.vars.iter().count() < 2 && closure.subject != closure.object => {
                 only_rows(CLOSURE_REACH)
             }
-            Kind::Closure(closure) if closure.zero_steps => only_rows(UNKNOWN_ROWS),
-            Kind::Closure(closure) => only_rows(CLOSURE_REACH * self.estimate(&closure.step).await?.rows),
+            Kind::Closure(closure) => {
+                let step = self.estimate(&closure.step).await?;
+                let pairs = CLOSURE_REACH * step.rows;
+                let mut atom = only_rows(if closure.zero_steps { UNKNOWN_ROWS.max(pairs) } else { pairs });
+                // Whatever its size is given as, a node at either end is to lead to its share of the pairs.
+                for (end, step_end) in [(closure.subject, closure.from), (closure.object, closure.to)] {
+                    if let (Some(var), Some(Column { distinct, .. })) = (end.var(), step.column(step_end)) {
+                        atom.columns.push(Column::of_unknown_domain(var, distinct * atom.rows / pairs));
+                    }
+                }
+                atom
+            }
             Kind::Service(_) => only_rows(UNKNOWN_ROWS),
             Kind::Aggregate { keys, .. } if keys.is_empty() => only_rows(1.0),
             Kind::Aggregate { input, keys, .. } => {

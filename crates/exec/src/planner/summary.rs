@@ -18,22 +18,35 @@ use crate::rows::Batch;
 pub(super) const TOP_ROWS_MAX: f64 = 10_000.0;
 /// Up to this many rows are ranked where they are, even if that leaves `DISTINCT` with copies to remove at the end.
 const SCATTERED_TOP_ROWS_MAX: f64 = 2_000.0;
+/// More rows than this are gathered by their group's key alone, if each task that would share them has so many groups.
+const HOMED_ROWS_MIN: f64 = 20_000.0;
+const HOMED_GROUPS_PER_TASK_MIN: f64 = 32.0;
+
+/// A `GROUP BY`, and what is done with its groups next.
+#[derive(Clone, Copy)]
+pub(super) struct Grouping<'a> {
+    pub input: &'a Plan,
+    pub keys: &'a [Var],
+    pub aggregates: &'a [Aggregate],
+    pub order: &'a ConcatOrder,
+    /// Whether only the first few groups by some value are wanted.
+    pub is_ranked: bool,
+    /// The key on whose shard the groups are wanted.
+    pub home: Option<Var>,
+}
 
 impl Planner<'_> {
     pub(super) async fn aggregate(
         &mut self,
         mut seed: Fragment,
-        input: &Plan,
-        keys: &[Var],
-        aggregates: &[Aggregate],
-        order: &ConcatOrder,
+        grouping: Grouping<'_>,
         outer: VarSet,
     ) -> Result<Fragment> {
+        let Grouping { input, keys, aggregates, order, home, .. } = grouping;
         if keys.len() > 1
             && seed.is_unit()
             && outer.is_empty()
-            && let Some(groups) =
-                Box::pin(self.aggregate_before_label(input, keys, aggregates, order)).await?
+            && let Some(groups) = Box::pin(self.aggregate_before_label(grouping)).await?
         {
             return Ok(groups);
         }
@@ -61,7 +74,12 @@ impl Planner<'_> {
             ranked_by: None,
             sorted_by_object: false,
         };
-        let fragment = self.join(seed, input, &required).await?;
+        let mut fragment = self.join(seed, input, &required).await?;
+        if let Some(var) = home.or_else(|| self.home_of_distinct_values(&fragment, &keys, aggregates))
+            && !fragment.is_empty()
+        {
+            fragment = self.move_home(fragment, var, false, &required).await?;
+        }
 
         let format = self.layout.format;
         let fold = |is_fed: &dyn Fn(&Aggregate) -> bool| {
@@ -148,6 +166,25 @@ impl Planner<'_> {
         let rows = if keys.is_empty() { 1.0 } else { groups.rows };
         let results = aggregates.iter().map(|aggregate| aggregate.var).collect();
         Ok(Fragment { rows, may_repeat: false, ..groups.binds(&results, &VarSet::default()) })
+    }
+
+    /// The key to whose shard the `rows` had better go, if a `DISTINCT` aggregate must move them anyway. That saves the stage that
+    /// would gather the groups afterwards. But a few large groups would leave all the work to a few tasks.
+    fn home_of_distinct_values(
+        &self,
+        rows: &Fragment,
+        keys: &VarSet,
+        aggregates: &[Aggregate],
+    ) -> Option<Var> {
+        let [key] = keys.to_vec()[..] else { return None };
+        let mut arguments = aggregates.iter().filter_map(|aggregate| aggregate.distinct.as_ref());
+        let is_better = rows.rows > self.tuned(HOMED_ROWS_MIN)
+            && rows.certain.contains(key)
+            && arguments.any(|vars| !self.is_gathered(rows, &keys.with(vars.iter().copied())))
+            && rows.groups(keys)
+                >= self.tuned(HOMED_GROUPS_PER_TASK_MIN) * self.receivers(rows.rows).len() as f64
+            && self.scanned_objects(rows, keys).is_none();
+        is_better.then_some(key)
     }
 
     /// Brings each group's partial results into one task, unless they are there already, and applies `merge`.
@@ -258,10 +295,13 @@ impl Planner<'_> {
         if !select.order.is_empty() {
             fragment = Box::pin(self.approach_sort_keys(fragment, select, &required)).await?;
         }
-        // Many rows that are spread over the shards would have their text fetched once for each copy.
+        // Many rows that are spread over the shards would have their text fetched once for each copy. A filter does that
+        // anyway, and for fewer rows if they are ranked first.
         let distinct_in_top = top.is_some()
             && is_distinct_top(select)
-            && (fragment.rows <= self.tuned(SCATTERED_TOP_ROWS_MAX) || self.is_gathered(&fragment, &columns));
+            && (fragment.rows <= self.tuned(SCATTERED_TOP_ROWS_MAX)
+                || fragment.will_filter_on_text()
+                || self.is_gathered(&fragment, &columns));
         if distinct_first && !distinct_in_top {
             fragment = self
                 .distinct(

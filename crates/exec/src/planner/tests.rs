@@ -11,18 +11,10 @@ use tokio::time::Instant;
 
 use super::describe::Describer;
 use super::{Caches, Fragment, Planner, Query};
-use crate::budget::{Budget, Limits};
-use crate::dispatch::scripted::{self, EntrySite, Record, Script};
+use crate::budget::Budget;
+use crate::dispatch::scripted::{self, EntrySite, LIMITS, Record, Script};
 use crate::dispatch::{Prefix, Resources};
 use crate::operator::Workspace;
-
-const LIMITS: Limits = Limits {
-    operator_bytes: 1 << 20,
-    batch_rows: 1_024,
-    scramble_plans: false,
-    spill_bytes: 0,
-    long_tasks: 1,
-};
 
 #[derive(Default)]
 struct Case {
@@ -30,6 +22,8 @@ struct Case {
     query: &'static str,
     /// A shard has one triple of this predicate, and a million of any other.
     rare: &'static str,
+    /// Each subject of this one has a hundred objects, where others have two.
+    wide: &'static str,
     /// What each stage gives.
     rows: &'static [u64],
     has_overlay: bool,
@@ -46,9 +40,8 @@ impl Case {
             let constants = Vec::from_iter(
                 (1..=program.constants.len() as u64).map(|it| Id::stored(TermKind::Iri, 0, it)),
             );
-            let rare = (0..constants.len())
-                .find(|&it| program.constant_text(it) == self.rare)
-                .map(|it| constants[it]);
+            let id_of = |text| (0..constants.len()).find(|&it| program.constant_text(it) == text);
+            let [rare, wide] = [self.rare, self.wide].map(|text| id_of(text).map(|it| constants[it]));
             let query = Query {
                 program,
                 constants: constants.clone(),
@@ -66,8 +59,10 @@ impl Case {
                 Job::for_query(Class::default(), Instant::now(), Instant::now() + Duration::from_secs(60), 1);
             let workspace = Workspace::new(budget.share(), 1).unwrap();
             let site = &EntrySite { workspace, dataset: query.dataset(), expressions: Default::default() };
-            let entries = &|(_, prefix): &Prefix| {
-                if prefix.first().copied() == rare { (1, 1) } else { (1_000_000, 500_000) }
+            let entries = &|(_, prefix): &Prefix| match prefix.first().copied() {
+                first if first == rare => (1, 1),
+                first if first == wide => (50_000_000, 500_000),
+                _ => (1_000_000, 500_000),
             };
             let rows = self.rows.iter().copied().collect();
             let mut script =
@@ -138,4 +133,51 @@ fn a_limited_client_gets_a_plan_that_owes_nothing_to_statistics() {
     );
     assert!(requests.is_empty(), "{requests:?}");
     assert_eq!(plan("<x:q>").0, stages);
+}
+
+/// The position of the first stage that has the `step`.
+fn stage_with(stages: &[String], step: &str) -> usize {
+    stages.iter().position(|stage| stage.contains(step)).unwrap_or_else(|| panic!("no {step} in {stages:#?}"))
+}
+
+#[test]
+fn a_filter_on_text_waits_neither_for_a_hop_nor_for_other_filters_on_text() {
+    let query = "SELECT ?c { <x:s> <x:p> ?a . ?a <x:title> ?t; <x:q> ?b . ?b <x:label> ?l; <x:name> ?c
+        FILTER(CONTAINS(?t, 'x')) FILTER(CONTAINS(?l, 'y')) FILTER(CONTAINS(?c, 'z')) }";
+    let (stages, _) = Case { query, rows: &[50_000; 9], ..Case::default() }.plan();
+    assert!(stage_with(&stages, "filter on ?t") < stage_with(&stages, "<x:label>"), "{stages:#?}");
+}
+
+#[test]
+fn only_the_first_groups_get_their_labels() {
+    let query = "SELECT ?b ?l (COUNT(*) AS ?n) { ?a <x:p> ?b . ?b <x:label> ?l . <x:s> <x:q>/<x:q> ?a }
+        GROUP BY ?b ?l ORDER BY DESC(?n) LIMIT 5";
+    let (stages, _) =
+        Case { query, wide: "<x:q>", rows: &[100, 10_000, 20_000, 20], ..Case::default() }.plan();
+    let steps = Vec::from_iter(stages[stages.len() - 1].split("; ").map(String::from));
+    let [grouping, ranking, label] = ["group by", "best first", "<x:label>"].map(|it| stage_with(&steps, it));
+    assert!(grouping < ranking && ranking < label, "{stages:#?}");
+}
+
+#[test]
+fn distinct_values_of_many_groups_are_moved_once() {
+    let query = "SELECT ?b (COUNT(DISTINCT ?a) AS ?n) { <x:s> <x:q> ?a . ?a <x:p> ?b } GROUP BY ?b";
+    let (stages, _) = Case { query, rows: &[50_000; 3], ..Case::default() }.plan();
+    assert_eq!(stages.len(), 3, "{stages:#?}");
+}
+
+#[test]
+fn the_arms_of_a_union_share_the_way_to_their_centre() {
+    let query = "SELECT ?b { <x:s> <x:q> ?a . ?a <x:p> ?b
+        { ?b <x:label> ?l FILTER(CONTAINS(?l, 'x')) } UNION { ?b <x:name> ?n FILTER(CONTAINS(?n, 'y')) } }";
+    let (stages, _) = Case { query, rows: &[50_000; 9], ..Case::default() }.plan();
+    let journeys = stages.iter().filter(|stage| stage.ends_with("send to the shard of ?b"));
+    assert_eq!(journeys.count(), 1, "{stages:#?}");
+}
+
+#[test]
+fn many_rows_are_ranked_beside_their_text() {
+    let query = "SELECT ?a { <x:s> <x:q> ?a . ?a <x:label> ?l } ORDER BY ?l LIMIT 5";
+    let (stages, _) = Case { query, rows: &[50_000, 50_000, 20], ..Case::default() }.plan();
+    assert_eq!(stage_with(&stages, "send to the shard of ?l") + 1, stage_with(&stages, "top 5"));
 }

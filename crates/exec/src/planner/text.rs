@@ -88,7 +88,11 @@ impl Planner<'_> {
             (rows.shards(self.near_shard).len() as f64, rows.rows <= self.tuned(SORTED_HERE_ROWS_MAX));
         // A few rows come back here if they are only kept, and the text that sorts them then serves the answer too.
         let (keys, stages) = if are_few { (SORT_KEYS_MAX, 0.1) } else { (1, 1.0) };
-        if tasks > 1.0 && self.is_text_far(tasks, rows.rows, stages) {
+        // A top-k reads only the first bytes of the terms that its own shard has.
+        let are_many = required.ranked_by.is_some()
+            && self.shards() > 1
+            && rows.rows / FILTER_SELECTIVITY > self.tuned(SIFTED_ROWS_PER_SHARD_MIN) * self.shards() as f64;
+        if are_many || tasks > 1.0 && self.is_text_far(tasks, rows.rows, stages) {
             for key in select.order.iter().take(keys) {
                 if let Expr::Column(var) = key.formula.expr
                     && rows.site() != Site::Home(var)

@@ -6,13 +6,18 @@ use hexad_model::Side;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::{Access, Atom, Column, FILTER_SELECTIVITY, Site, Spread};
+use super::{Access, Atom, Column, FILTER_SELECTIVITY, Index, Site, Spread};
 use crate::Var;
 
 // Costs, in nanoseconds of CPU time. Only their ratios matter.
 const SPARSE_SEEK_NS: f64 = 200.0;
 const DENSE_SEEK_NS: f64 = 25.0;
 const SKIP_ENTRY_NS: f64 = 2.0;
+const COLD_SEEK_NS: f64 = 10_000.0;
+/// A shard is expected to keep so many entries of a predicate in its cache.
+const CACHED_ENTRIES: f64 = 2e6;
+/// Work in a band with a smaller share of the shards counts for more, since few cores must do it, and they are the first to fill.
+const NARROW_BAND_SHARE: f64 = 0.25;
 const ROW_NS: f64 = 10.0;
 const SHIP_ROW_NS: f64 = 20.0;
 /// Among more nodes than this, a row is shipped so many times on its way, through the heads of cells.
@@ -26,7 +31,7 @@ const TASK_NS: f64 = 20_000.0;
 /// Two messages, and waking another node.
 const CALL_NS: f64 = 80_000.0;
 /// More rows than this are not sent to one shard to be tested there, however many tasks that would save.
-const ONE_SHARD_ROWS_MAX: f64 = 4_096.0;
+const ONE_SHARD_ROWS_MAX: f64 = 65_536.0;
 /// Keeps products finite.
 const ROWS_MAX: f64 = 1e30;
 
@@ -85,6 +90,7 @@ impl<'a> Model<'a> {
                 .iter()
                 .for_each(|column| columns.entry(column.var).or_default().push((1 << index, *column)));
         }
+        columns.values_mut().for_each(|columns| narrow_domains(columns));
         let around = |atom: &&Atom| {
             atom.columns.iter().flat_map(|column| &columns[&column.var]).fold(0, |all, (one, _)| all | one)
         };
@@ -92,7 +98,11 @@ impl<'a> Model<'a> {
             let is_shared = |column: &&Column| columns[&column.var].len() > 1;
             let shared = atom.columns.iter().filter(is_shared).take(TELLING_COLUMNS_MAX);
             let filtered = atom.columns.iter().filter(|column| column.filtered && !is_shared(column));
-            shared.chain(filtered.take(TELLING_COLUMNS_MAX)).copied().collect()
+            let narrowed = |column: &Column| {
+                let mut domains = columns[&column.var].iter().map(|(_, other)| other.domain);
+                Column { domain: domains.find(|it| it.is_finite()).unwrap_or(column.domain), ..*column }
+            };
+            shared.chain(filtered.take(TELLING_COLUMNS_MAX)).map(narrowed).collect()
         };
         let (neighbours, telling) =
             (atoms.iter().map(around).collect(), atoms.iter().map(telling_of).collect());
@@ -137,8 +147,26 @@ impl<'a> Model<'a> {
 
     /// For a stage that starts from so many `rows`, each on the shard of its own value.
     fn stage_ns(&self, rows: f64) -> f64 {
-        let calls = shards_reached(rows, self.nodes).max(1.0) * (self.nodes - 1.0) / self.nodes;
-        STAGE_NS + TASK_NS * shards_reached(rows, self.shards).max(1.0) + CALL_NS * calls
+        self.stage_among_ns(rows, self.shards)
+    }
+
+    /// The same, for values that only so many `shards` own.
+    fn stage_among_ns(&self, rows: f64, shards: f64) -> f64 {
+        let calls = shards_reached(rows, self.nodes.min(shards)).max(1.0) * (self.nodes - 1.0) / self.nodes;
+        STAGE_NS + TASK_NS * shards_reached(rows, shards).max(1.0) + CALL_NS * calls
+    }
+
+    /// The entries among which rows at a `site` seek the atom's. Its `object` is at that other site.
+    fn sought_index(&self, atom: &Atom, site: Site, object: Site) -> Index {
+        let own = |shards| Index { entries: atom.rows, shard_entries: atom.rows / shards };
+        match site {
+            // A hub's entries lie together on each shard, whereas those of any other object lie among all the predicate's.
+            Site::Home(var) if object != Site::Scattered => {
+                atom.column(var).and_then(|column| column.index).unwrap_or(own(self.shards))
+            }
+            Site::Shard(_) => own(1.0),
+            _ => own(self.shards),
+        }
     }
 
     /// The share of the atom's matches that passes the filters on the variables that it adds to `atoms`.
@@ -230,12 +258,17 @@ impl<'a> Model<'a> {
             return None;
         }
         let sought = from.rows * if known(site) { 1.0 } else { self.shards };
-        let seek_ns = (DENSE_SEEK_NS + SKIP_ENTRY_NS * atom.rows / from.rows.max(1.0)).min(SPARSE_SEEK_NS);
-        let mut cost_ns =
-            from.cost_ns + sought * seek_ns + matches * ROW_NS + self.text_ns(from.atoms, index, matches);
+        let (shards, crowding) = match site {
+            Site::Shard(_) => (1.0, 1.0),
+            Site::Home(var) if let Some(Column { shards, .. }) = self.column(from.atoms, var) => {
+                (shards.min(self.shards), (NARROW_BAND_SHARE * self.shards / shards).max(1.0))
+            }
+            _ => (self.shards, 1.0),
+        };
+        let work_ns = sought * seek_ns(self.sought_index(atom, site, object), from.rows) + matches * ROW_NS;
+        let mut cost_ns = from.cost_ns + work_ns * crowding + self.text_ns(from.atoms, index, matches);
         if from.site != site && self.shards > 1.0 {
-            cost_ns += self.stage_ns(if matches!(site, Site::Shard(_)) { 1.0 } else { sought })
-                + sought * self.ship_row_ns();
+            cost_ns += self.stage_among_ns(sought, shards) + sought * self.ship_row_ns();
         }
         Some(Outcome { atoms, rows, site, cost_ns, side })
     }
@@ -278,6 +311,24 @@ impl<'a> Model<'a> {
             .filter_map(|column| Some(values(self.column_of(from, column.var)?, *column)));
         pairs(from.rows, self.atoms[atom].rows, shared.product())
     }
+}
+
+/// For each of so many `keys`. The more of the `index` a shard has, the less of it is cached, until a seek reads a block from the
+/// disk, and a skipped entry costs as much as one that is read.
+fn seek_ns(index: Index, keys: f64) -> f64 {
+    let coldness = (index.shard_entries / CACHED_ENTRIES).max(1.0);
+    let skipping_ns = (SKIP_ENTRY_NS * coldness).min(ROW_NS) * index.entries / keys.max(1.0);
+    (DENSE_SEEK_NS + skipping_ns).min(SPARSE_SEEK_NS * coldness).min(COLD_SEEK_NS)
+}
+
+/// A variable's values all lie in the smallest population that any of its atoms has. Otherwise two classes of one kind of thing
+/// would look independent among all things with a class, and so nearly disjoint, whenever they are joined first. They also lie in the
+/// narrowest band.
+fn narrow_domains(columns: &mut [(Atoms, Column)]) {
+    let least = columns.iter().map(|(_, column)| column.domain).fold(f64::INFINITY, f64::min);
+    columns.iter_mut().filter(|(_, it)| it.domain.is_finite()).for_each(|(_, it)| it.domain = least);
+    let shards = columns.iter().map(|(_, column)| column.shards).fold(f64::INFINITY, f64::min);
+    columns.iter_mut().for_each(|(_, column)| column.shards = shards);
 }
 
 /// The size of a join in which two rows agree once in `combinations` times. If neither side knows where its

@@ -48,6 +48,18 @@ pub struct Column {
     pub filtered: bool,
     /// Whether that filter needs its text, which costs far more than a join.
     pub is_text_read: bool,
+    /// How many shards own its values, if they were all as full as the fullest. With bands that is not all. It may be infinite.
+    pub shards: f64,
+    /// Where its values are sought, if it is an end of a triple pattern.
+    pub index: Option<Index>,
+}
+
+/// All the entries of a predicate in one ordering, whatever the constant at the pattern's other end.
+#[derive(Debug, Clone, Copy)]
+pub struct Index {
+    pub entries: f64,
+    /// On the shard that has the most.
+    pub shard_entries: f64,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -103,12 +115,25 @@ pub struct Step {
 impl Column {
     /// For values that the query lists or computes.
     pub fn of_unknown_domain(var: Var, distinct: f64) -> Self {
-        Self { var, distinct, domain: f64::INFINITY, filtered: false, is_text_read: false }
+        Self {
+            var,
+            distinct,
+            domain: f64::INFINITY,
+            filtered: false,
+            is_text_read: false,
+            shards: f64::INFINITY,
+            index: None,
+        }
     }
 
     /// The same variable, once two atoms that have it are joined.
     fn meet(self, other: Self) -> Self {
-        Self { distinct: self.distinct.min(other.distinct), domain: self.domain.min(other.domain), ..self }
+        Self {
+            distinct: self.distinct.min(other.distinct),
+            domain: self.domain.min(other.domain),
+            shards: self.shards.min(other.shards),
+            ..self
+        }
     }
 }
 
@@ -133,7 +158,12 @@ impl Atom {
             let is_one_population = a.domain.max(b.domain) <= SAME_POPULATION_RATIO * a.domain.min(b.domain);
             let most = if is_one_population { a.domain.max(b.domain) } else { f64::INFINITY };
             let distinct = (a.distinct + b.distinct).min(most);
-            Column { distinct, domain: a.domain.max(b.domain).max(distinct), ..a }
+            Column {
+                distinct,
+                domain: a.domain.max(b.domain).max(distinct),
+                shards: a.shards.max(b.shards),
+                ..a
+            }
         });
     }
 
@@ -159,7 +189,7 @@ mod tests {
     const NODES: f64 = 1e6;
 
     fn column(var: Var, distinct: f64) -> Column {
-        Column { var, distinct, domain: NODES, filtered: false, is_text_read: false }
+        Column { domain: NODES, ..Column::of_unknown_domain(var, distinct) }
     }
 
     fn edge(subject: Var, object: Var) -> Atom {
@@ -249,6 +279,40 @@ mod tests {
         let dear = Atom { rows: 1e4 * NODES, access: Access::Nested, ..edge(1, 2) };
         let steps = steps(&[few, many, dear], Spread { shards: 2, nodes: 2 });
         assert!(steps.iter().all(|step| !matches!(step.action, Action::Join { .. })), "{steps:?}");
+    }
+
+    /// `?x a :Rare, :Common; :p ?y`, where a hundredth of the things with a class have `:p`.
+    #[test]
+    fn two_classes_of_one_kind_of_thing_are_not_expected_to_be_disjoint() {
+        let class = |rows| Atom {
+            columns: [Column { domain: 100.0 * NODES, ..column(0, rows) }][..].into(),
+            ..anchor(0, rows)
+        };
+        let steps = steps(&[class(1_000.0), class(NODES), edge(0, 1)], Spread { shards: 8, nodes: 8 });
+        assert_eq!(steps[steps.len() - 1].rows, 10_000.0, "{steps:?}");
+    }
+
+    /// `?x :q :rare`, for 30,000 rows of `?x`. Seeking each among all of `:q` would read 30,000 blocks.
+    #[test]
+    fn a_small_class_is_not_sought_in_a_large_predicate() {
+        let mut class = anchor(0, 70_000.0);
+        class.columns[0].index = Some(Index { entries: 3e9, shard_entries: 1e8 });
+        let rows = Atom { access: Access::Fragment(Site::Home(0)), ..Atom::given(30_000.0, &[0]) };
+        let steps = steps(&[rows, class], Spread { shards: 33, nodes: 33 });
+        let seeks = |step: &Step| step.action == Action::Extend { atom: 1 } && step.side == Side::Subject;
+        assert!(!steps.iter().any(seeks), "{steps:?}");
+    }
+
+    /// A link between two sets of rows, which is as long from either end.
+    #[test]
+    fn the_work_is_kept_out_of_a_narrow_band() {
+        for (narrow, wide) in [(0, 1), (1, 0)] {
+            let mut link = Atom { rows: 100.0 * NODES, ..edge(0, 1) };
+            (link.columns[narrow].shards, link.columns[wide].shards) = (2.0, 20.0);
+            let rows = |var| Atom { access: Access::Fragment(Site::Home(var)), ..Atom::given(1e4, &[var]) };
+            let steps = steps(&[rows(0), rows(1), link], Spread { shards: 33, nodes: 33 });
+            assert_eq!((steps[0].fragment, steps[0].action), (wide, Action::Extend { atom: 2 }), "{steps:?}");
+        }
     }
 
     /// A path with `*` is given a huge size, so that no plan starts from it.
