@@ -5,9 +5,14 @@ use std::sync::Arc;
 use hexad_model::Result;
 
 use super::Site;
+use super::cluster::{clustered, sought_key};
 use super::coroutine::{Rows, coroutine};
 use super::step::{BoxOperator, Step, from_fn};
+use crate::physical::Op;
 use crate::rows::{Batch, Buffer};
+
+/// A task with more batches than this has them [`clustered`].
+const CLUSTERED_BATCHES_MIN: usize = 2;
 
 /// An operator without input.
 pub(crate) struct Feed<'a>(pub(super) BoxOperator<'a>);
@@ -64,11 +69,15 @@ pub(crate) fn read(site: &dyn Site, buffer: Arc<Buffer>) -> impl Batches {
     std::iter::from_fn(move || next().transpose())
 }
 
-/// As [`read`], for the rows that a task starts from.
-pub(crate) fn read_source(site: &dyn Site, buffer: Arc<Buffer>) -> impl Batches {
+/// As [`read`], for the rows that a task starts from, which go to these `ops`. Some batches may be empty.
+pub(crate) fn read_source<'a>(site: &'a dyn Site, buffer: Arc<Buffer>, ops: &[Op]) -> impl Batches + use<'a> {
     let (mut read_rows, all_rows) = (0, buffer.rows as u64);
-    read(site, buffer).inspect(move |batch| {
+    let is_long = buffer.rows > CLUSTERED_BATCHES_MIN * site.batch_rows(buffer.rows);
+    let key = is_long.then(|| sought_key(ops)).flatten();
+    clustered(site, read(site, buffer), all_rows as usize, key).inspect(move |batch| {
         read_rows += batch.as_ref().map_or(0, |batch| batch.len as u64);
-        site.note_progress(read_rows, all_rows);
+        if read_rows > 0 {
+            site.note_progress(read_rows, all_rows);
+        }
     })
 }

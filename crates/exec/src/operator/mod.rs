@@ -6,6 +6,7 @@
 mod bounds;
 mod by_type;
 mod clues;
+mod cluster;
 mod coroutine;
 mod cutoff;
 mod driver;

@@ -109,7 +109,7 @@ pub(super) fn open<'a>(
     }
     let (rows, ops) = match parallel::split(context, &source, sorted, pipeline.width)? {
         Some(split) => split,
-        None => (read(context, source)?, sorted),
+        None => (read(context, source, sorted)?, sorted),
     };
     Ok((rows, ops.into()))
 }
@@ -142,11 +142,11 @@ fn by_subjects<'a>(
     }
 }
 
-fn read(context: &Context, source: Source) -> Result<Feed<'_>> {
+fn read<'a>(context: &'a Context, source: Source, ops: &[Op]) -> Result<Feed<'a>> {
     Ok(match source {
         Source::Rows(batch) => Feed::rows(context, batch),
         Source::Relation(relation) => {
-            Feed::new(operator::read_source(context, context.take_input(relation)?))
+            Feed::new(operator::read_source(context, context.take_input(relation)?, ops))
         }
         Source::Graphs(var) => Feed::stream(named_graphs(context, var)?),
         Source::AllowedGraphs(var, allowed) => {

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use async_stream::try_stream;
+use futures::future::ready;
 use futures::{StreamExt, TryStreamExt, stream};
 use hexad_model::{Id, Result};
 use hexad_runtime::Task;
@@ -110,8 +111,11 @@ pub(super) fn split<'a>(
             stream::iter(slices).boxed()
         }
         (None, Source::Relation(relation)) => {
-            let batches = operator::read_source(context, context.take_input(*relation)?);
-            operator::paced(context, batches).map_ok(move |rows| Slice { rows, ops: first.clone() }).boxed()
+            let batches = operator::read_source(context, context.take_input(*relation)?, ops);
+            operator::paced(context, batches)
+                .try_filter(|rows| ready(!rows.is_empty()))
+                .map_ok(move |rows| Slice { rows, ops: first.clone() })
+                .boxed()
         }
         _ => unreachable!("any other source is not split"),
     };
