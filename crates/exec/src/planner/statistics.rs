@@ -178,7 +178,9 @@ impl Statistics<'_> {
                 };
                 // Predicates and graphs are few.
                 let domain = end.map_or_else(|| subjects.entries.sqrt().min(100.0), |end| end.distinct);
-                let index = end.map(|Count { entries, densest, .. }| Index {
+                // Both ends have the same entries. Two samples of them would break ties between plans by chance.
+                let entries = subjects.entries;
+                let index = end.map(|Count { densest, .. }| Index {
                     entries,
                     shard_entries: densest.unwrap_or(entries / self.layout.shards() as f64),
                 });
