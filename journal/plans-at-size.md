@@ -69,3 +69,8 @@ A band belongs to a variable, and not to a pattern. At first each pattern had it
 - A filter on text costs 200 to 700 ns for each term here, and 10 µs or more on the real machines, where the dictionary is not cached. A top-k that ranked across a stage would spare most of those terms. It was not built.
 - The two ends of "gene to disease" are still walked in turn. That is two of its seven stages, or about 12 of 70 ms on the real machines, and needs a stage with several routes.
 - "Triangles" would take two stages in place of three if it began with the product of the constant's edges. Their number is not known then, and a subject with 10,000 would make 100 million rows.
+
+## What it costs elsewhere
+
+Against 5c7501b7 on six, three unseen seeds changed the plans of 98 of 795 draws, which took 0.83 to 0.86 of their CPU, where the others took 0.95 to 1.06. No plan of the main mix changed there. That was one run of each build.
+Of 83 queries by others, five changed their plans, and one of those took three times as long: the two ends of a link had two samples of its size, which broke a tie the wrong way. Both now have one.
