@@ -766,8 +766,6 @@ An independent reader found the first as strict, the second weaker only in the c
 - The model of missing sources also accepts a refusal where a subquery's own `GRAPH ?g` has the name of a template's, which it used to excuse. `writes/asked_graphs.rs` decides that case. In return it evaluates the names of `?g` [where one part gives them](asked-graphs.md), and is strict there.
 - The checker's shelves are replaced by smaller ones with `PUT`. If that is refused as a cut release, the checker sends it again with `allow-loss=true`, under a key of its own. At first it did so for any shelf, and recorded no refusal. Now it records the refusal, which breaks the check unless the sizes of that shelf call for it. It also reads the shelf before it sends again, so a refused `PUT` that was applied shows. `a_put_may_be_refused_as_cut_only_if_it_shrinks_a_large_shelf_and_is_not_applied` doctors such histories.
 
-- The checker's shelves are replaced by smaller ones with `PUT`. If that is refused as a cut release, the checker sends it again with `allow-loss=true`, under a key of its own. Its workload and checks are the same.
-
 ## Narrow stages
 
 No second reader has checked this yet.
