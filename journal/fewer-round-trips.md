@@ -84,7 +84,33 @@ A linker script that names the functions without their hashes took 58 s to link,
 ## What stands in the way
 
 - **Messages.** Of 54 on 133 shards, 32 are tasks, which are within a tenth of [what the placement allows](fewer-messages.md#the-roofline), and 22 are text. Only fewer shards, or literals stored with their subjects, would halve them.
-- **Guesses are often wrong under writes.** At 100 commits a second, one usually comes between a node's last news and the leader's answer. The first run's calls could all be sent again at once at the confirmed commit, so that a wrong guess costs one trip.
-  Or the leader could send a digest of the keys that the missed commits wrote. That needs a rule for every way of reading, and a proof.
 - **A snapshot takes four of six voters,** though any three meet every majority. That would save a quarter of the probes, but must first be proved for changes of voters and for lost disks.
 - **CPU.** On a profile so flat, only a build that is guided by one gains much.
+
+## Text and ids
+
+These came later, with the rule that [a wrong guess costs no trip](running-ahead.md#a-wrong-guess-costs-no-round-trip), and were measured on the same cluster, each by itself. A trip took 16 ms.
+
+| change | trips in its test | on real processes |
+| --- | --- | --- |
+| A last task whose `OPTIONAL` reads text [fetches the answer's text with it](../crates/exec/src/worker/brought.rs), and such an `OPTIONAL` goes last. A task makes up to 16 brief calls without heads. Neither gains in the test without the other. | 3, 2 | The varied mix's short queries, seeds 9101 to 9104: 61, 51, 64 and 58 ms became 53, 51, 58 and 53. |
+| `BIND(<iri> AS ?x)` takes the id that the query's patterns have. Every last task of "gene to disease" had asked one shard for it. | 4, 3 | That class took 266 and 272 ms, and then 247 and 233. Its `Intern` calls fell from about 375 to under 10. |
+| The ids of a long `VALUES` list are fetched beside the snapshot, by calls that can be hedged. | 2, 1 for a query that does not run ahead | **No gain in time:** one that runs ahead had hidden that trip already. It is kept for streams and busy nodes, which were not timed, and since a stalled node no longer restarts the query. |
+
+**Our wrong guess** was that the waits for `Intern` were those of `VALUES`. About half of the calls were for that `BIND`.
+
+What is left of the main mix's short classes, on 99 machines:
+
+| class | trips in sequence |
+| --- | --- |
+| compound star, lookup, papers on a compound | two stages and the text |
+| triangles | three stages. Two would do, with another join order. |
+| pipeline batch | the ids and two stages |
+| disease subtree, from a leaf | the id, the walk, and two stages |
+
+- **The text** needs a copy beside its subject, which [cost too much](star-files.md).
+- **Passing rows and text on without the entry node** would save two of a compound star's six hops, or 2 ms of 15. A stage would have to be planned before the counts of the last are known, and no call could be hedged. Not built.
+- **A list's terms could go with its first stage,** as one constant does. The planner reads listed ids in several places, and needs to know which are hubs. Not built.
+- **Fetching the text of early columns beside the next stage** leaves the last wave with 9 peers in place of 13, by counting, and saves no trip. Not built.
+- **A stand-in is in another zone,** so a hedge usually takes a carrier, and two trips.
+- Statistics took 0.2 ms of a typical query there, and were left alone.

@@ -36,4 +36,35 @@ On loopback it gains [no time and at most 4% of the CPU](one-warm-thread.md#opti
 
 - **A query with a token.** Its rights are judged at the confirmed commit before it is parsed, and it then reads that snapshot. It takes one round trip more than the table says.
 - A query with two constants that are new to its node. It fetches them meanwhile, as before, and so gains nothing. The table does not count that trip.
-- Streams, `SERVICE`, updates, past snapshots, `explain=analyze`, queries that are expected to be costly, and all on a node with over four under way.
+- Streams, `SERVICE`, updates, past snapshots, `explain=analyze`, costly queries in a small cluster, and all on a node with over four under way.
+
+## A wrong guess costs no round trip
+
+**Problem.** On 99 machines with 100 commits a second, a stage took 2 to 5 ms and a compound star 15. About 6,000 queries began with a `CallWithTerm`, and 9,900 of those were sent, so over half of the guesses were wrong.
+Such a query ran its stages again, one after another. The 6,000 is an estimate from the mix's shares.
+
+| way | |
+| --- | --- |
+| Take a guess that is newer than the confirmed commit. | It needs a second round to show that the guess has become readable, and does nothing for a guess that is too old. Not built. |
+| Have the leader or the shards say what the missed commits wrote. | It needs a rule for every way of reading, and a proof. Not built. |
+| Move the running attempt to the confirmed commit, and repeat its calls to compare. | The planner has also acted on hubs, copies of hierarchies and ids as of the guess, and each would need a check. Not built. |
+| **The second run sends all stages that the first has planned, at once, and plans as usual.** | It [takes](../crates/exec/src/dispatch/prefetch.rs) their replies only if its own calls are the same, byte for byte. They went out under its own header, so nothing of the guess is trusted. |
+
+With that comparison taken out, the simulation finds wrong answers within its first five seeds.
+The second run also waits for text that the first is fetching, where it used to ask for it again. A guess fetches no text for more than 256 rows, since the cache would not keep it.
+
+42 local nodes with bands and tokens, 6 million triples and `scripts/delayed 16`. The short classes of the main mix ran beside 80 commits a second, in turn, on a machine that was three to four times oversubscribed. No checked answer was wrong.
+
+| geometric mean in each of four rounds | ms |
+| --- | --- |
+| before | 67, 80, 85, 61 |
+| stages sent again at once | 60, 75, 68, 57 |
+| and all the changes of [fewer round trips](fewer-round-trips.md#text-and-ids) | 64, 87, 64, 56 |
+
+So it gains about half a trip of four, but one round was slower, and the machine's load moves these figures by more than that. At 24 commits a second most guesses were right there, and nothing was gained.
+Waiting for the text took the varied mix's short queries from 53, 51, 59 and 52 ms to 50, 49, 56 and 55, and saved 2 to 8% of their calls for text.
+
+**In a large cluster a costly query now runs ahead too,** for one task. The simulation shows the trip that this saves. It was not timed on real processes, where small graphs make few queries costly.
+In a small cluster one task can be half of the query, so it does not.
+
+**A trap in measuring.** At `scripts/delayed 20` every wave took two trips. A ping then takes longer than `STEERING_MARGIN`, so queries leave their zone, and reach the others through carriers.
