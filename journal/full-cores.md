@@ -34,17 +34,29 @@ A figure is the CPU of a query with the change, over that without it. It is good
 | **A query waits up to 16 ms for others to share its snapshot,** but beyond 4 ms only for a millisecond for each short query that is running | 0.97; with a plain limit of 12 or 16 ms, 0.98, 0.94 and 0.96 |
 | A frame waits for the other ready tasks, if its connection has had one in the last 5 ms | 0.97; on any connection, 0.96 and 0.97 |
 | A runner goes on for 3 ms, and not for 1, before its thread looks at the sockets | 0.95, 0.97, 0.98 and 0.99 |
-| A morsel has 3 ms where nodes share their cores | 0.97; everywhere and of 2 to 3 ms, 0.98, 0.99 and 1.00 |
-| **those four together** | **0.88** |
+| **those three together** | **0.92** |
 | Rows are tested for hubs by their bucket first | too little to time; addressing fell from 1.1 to 0.9% of the profile |
-| The scheduler's queue touches only the indexes that a change concerns | likewise, from 2.9 to 1.6%, which includes the longer morsels |
+| The scheduler's queue touches only the indexes that a change concerns | likewise, from 2.9 to 1.6%, which includes the longer morsels below |
 
-The four make a busy node do the same thing for more queries in a row, and send more in one system call. They do nothing until work queues up:
+The three make a busy node do the same thing for more queries in a row, and send more in one system call. They do nothing until work queues up. These figures still have the longer morsels:
 
 | queries/s | busy cores, before and after | mean time in the server, ms |
 | --- | --- | --- |
 | 3,500 | 4.88, 4.87 | 5.6, 5.7 |
 | 5,500 | 6.96, 6.83 | 15.6, 14.8 |
+
+## Longer morsels were taken back
+
+Morsels of 3 ms where nodes share their cores gave 0.97, and 0.88 with the three above (7012934e). But other clients then suffered more from a flood.
+These are the p99s of compound stars at 900 queries/s of the main mix, beside one client's 5,400, in ms and in turn:
+
+| | five runs of 3 s | `--scenario overload`, look-ups |
+| --- | --- | --- |
+| none of the changes | 107, 57, 42, 51, 47 | 69, 329, 53 |
+| the three | 141, 55, 54, 52, 55 | not run |
+| and the longer morsels | 77, 72, 63, 57, 56 | 843, 105, 337 |
+
+Other tests ran on the same cores meanwhile, at a lower priority.
 
 ## What did not help
 

@@ -22,7 +22,7 @@ use crate::hogs::Hogs;
 use crate::queue::{Permit, RunQueue};
 use crate::tuning::{
     CROWD_MIN, FORECAST_DELAY_MIN, HOG_HARM_MAX, HOG_REST_TIMES_MAX, LONG_QUERY, MORSEL,
-    SHARED_CORES_CROWDING, SHARED_CORES_MORSEL,
+    SHARED_CORES_CROWDING,
 };
 use crate::waits::RecentWaits;
 use crate::{Class, Job};
@@ -48,7 +48,6 @@ struct Shared {
 #[derive(Clone, Copy)]
 struct Morsel {
     began: Instant,
-    length: Duration,
     simulated_cost: Duration,
 }
 
@@ -60,7 +59,7 @@ thread_local! {
 
 impl Morsel {
     fn is_used_up(self) -> bool {
-        self.began.elapsed() + self.simulated_cost >= self.length
+        self.began.elapsed() + self.simulated_cost >= MORSEL
     }
 }
 
@@ -348,8 +347,7 @@ impl Scheduler {
             }));
         }
         CURRENT_PERMIT.set(Some(permit));
-        let length = if is_foreground && self.shares_cores() { SHARED_CORES_MORSEL } else { MORSEL };
-        CURRENT_MORSEL.set(Some(Morsel { began: Instant::now(), length, simulated_cost: Duration::ZERO }));
+        CURRENT_MORSEL.set(Some(Morsel { began: Instant::now(), simulated_cost: Duration::ZERO }));
         let (poll, cost) = self.0.cpu.measure(|| {
             loop {
                 readiness.is_ready.store(false, SeqCst);

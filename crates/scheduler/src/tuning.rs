@@ -139,10 +139,6 @@ pub const BACKLOG_DELAY_MAX: Duration = Duration::from_millis(50);
 /// A node shares its cores with others if its morsels take this many times their CPU time.
 pub const SHARED_CORES_CROWDING: f64 = 2.0;
 
-/// Its morsels are then about as long as the kernel's slices, for which short queries wait anyway. Each change of job costs
-/// what the job had in the processor's caches.
-pub const SHARED_CORES_MORSEL: Duration = Duration::from_millis(3);
-
 /// So many updates' queries that admission would refuse may run for each core. A query spends most of its time waiting for
 /// other nodes, so fewer would leave cores idle.
 pub const UPDATE_TURNS_PER_CORE: usize = 8;
