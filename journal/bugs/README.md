@@ -97,7 +97,7 @@ Independent tests found the bugs of the first six tables. Those with `KN` were k
 | DS2, DS2b | An old voter that could not read its log claimed to have no later write. | fixed | [DK4-what-could-not-be-read](DK4-what-could-not-be-read.md) |
 | DS3 | A streamed answer outlasted a purge. | fixed | [QP2-purge-misses-copies](QP2-purge-misses-copies.md) |
 | SV1, SV3 | The fix of CL1 let a mistyped name pass, and refused sound deletes. | fixed | [CL1-sources-of-a-graph-variable](CL1-sources-of-a-graph-variable.md) |
-| SV2 | A `GRAPH ?g` that found no graph let a delete pass. | fixed | [SV2-graphs-that-a-clause-asks-for](SV2-graphs-that-a-clause-asks-for.md) |
+| SV2 | A `GRAPH ?g` that found no graph let a delete pass. A name that an aggregate computes is left. | partly fixed | [SV2-graphs-that-a-clause-asks-for](SV2-graphs-that-a-clause-asks-for.md) |
 | SV4 | After the fix of OS1, a join through a path with `+` failed at Virtuoso. The first fix lost rows of joined paths, which is fixed too. Virtuoso's own loss on cycles is left. | fixed | [SV4-paths-without-a-start](SV4-paths-without-a-start.md) |
 | SV5 | A keyed write's 403 for a JWT's graphs was not final. | fixed | [LT5-final-refusals-and-restored-keys](LT5-final-refusals-and-restored-keys.md) |
 | SV6 | Values that were sent to Virtuoso still invented rows. A comparison of an IRI with a number is left. | partly fixed | [forms-sent-to-a-service](../forms-sent-to-a-service.md) |

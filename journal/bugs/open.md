@@ -12,6 +12,7 @@ Where a row or a part of it has no test, it says so.
 | --- | --- | --- |
 | An update in an argument can be cut unseen. | KN11 | `KN11-argument-cut-after-its-drop.py`. A fix must also change `fixed/J13-argument-that-was-cut.py`, which reverts such an update. [J13-cut-pipe-commits-its-drop](J13-cut-pipe-commits-its-drop.md) |
 | A delete that compares language tags can remove too much. | the rest of KN19 | `delete-spares-no-stored-tag-in-capitals.py`. [language-tags-in-deletes](../language-tags-in-deletes.md) |
+| A missing graph can still cost triples. | the rest of SV2 | `so_does_one_that_computes_a_name`. The manual states the second case, which has no such test. [SV2-graphs-that-a-clause-asks-for](SV2-graphs-that-a-clause-asks-for.md) |
 | A dump can displace the last good one. | the rest of KN16 | `KN16-dump-after-a-delete.py`. [known-rows-of-loads-and-pages](known-rows-of-loads-and-pages.md) |
 | A load can store wrong values and still succeed. | KN36 | `KN36-lines-of-an-unclosed-literal.py`. [J32-bad-input-is-stored](J32-bad-input-is-stored.md) |
 | A join with a `SERVICE` at Virtuoso can still lose rows. | the rest of SV4 and SV6, KN28 | `tests/endpoints/paths.py` shows the cycle, and the others have none. [SV4-paths-without-a-start](SV4-paths-without-a-start.md), [forms-sent-to-a-service](../forms-sent-to-a-service.md) |

@@ -123,7 +123,7 @@ fn a_look_up_may_find_other_things_than_graphs_where_a_missing_one_can_only_spar
 fn status_of(text: &str) -> u16 {
     let cluster = Cluster::start(1);
     let update = |text: &str| cluster.update(1, &format!("PREFIX : <urn:> {text}"));
-    let catalogue = ":a :by :ann . :absent :by :ann . :next :is :absent";
+    let catalogue = ":a :by :ann . :absent :by :ann . :next :is :absent . :last :is :a";
     update(&format!(
         "INSERT DATA {{ GRAPH :g {{ :s :p 1 }} GRAPH :a {{ :s :is :ok }} GRAPH :meta {{ {catalogue} }} }}"
     ))
@@ -136,4 +136,22 @@ fn status_of(text: &str) -> u16 {
 fn a_look_up_inside_exists_may_find_other_things_than_graphs() {
     let test = "FILTER EXISTS { GRAPH ?x { ?s :is :ok } GRAPH :meta { ?x :by :ann } }";
     assert_eq!(status_of(test), 204, "it is refused needlessly");
+}
+
+fn status_if_named_by(aggregate: &str, release: &str) -> u16 {
+    let read = format!("SELECT ?s ({aggregate} AS ?y) {{ GRAPH ?x {{ ?s :is :ok }} }} GROUP BY ?s");
+    status_of(&format!("MINUS {{ {{ {read} }} GRAPH :meta {{ {release} :is ?y }} }}"))
+}
+
+#[test]
+fn an_aggregate_that_picks_a_name_asks_for_a_graph_as_that_name_does() {
+    for aggregate in ["SAMPLE(?x)", "MIN(?x)", "MAX(?x)"] {
+        assert_eq!([":next", ":last"].map(|it| status_if_named_by(aggregate, it)), [400, 204], "{aggregate}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "empties the graph")]
+fn so_does_one_that_computes_a_name() {
+    assert_eq!(status_if_named_by("IRI(MAX(STR(?x)))", ":next"), 400, "it empties the graph");
 }

@@ -8,7 +8,7 @@ use std::ptr;
 
 use hexad_sparql::{operands, operands_mut};
 use rustc_hash::{FxHashMap, FxHashSet};
-use spargebra::algebra::{Expression, GraphPattern, OrderExpression};
+use spargebra::algebra::{AggregateExpression, AggregateFunction, Expression, GraphPattern, OrderExpression};
 use spargebra::term::{NamedNodePattern, Variable};
 
 use super::local_names::written_name;
@@ -383,7 +383,12 @@ impl<'a> Walk<'a> {
                     }
                     P::Group { variables, aggregates, .. } => {
                         self.context.is_tested |= !variables.contains(self.context.variable);
-                        self.found.extend(aggregates.iter().map(|(it, _)| Found::Aggregate(it)));
+                        self.found.extend(aggregates.iter().map(|(it, value)| match picked_by(value) {
+                            Some(name) if name == self.context.variable => {
+                                Found::Step(Step::Bind(it.clone(), name.clone().into()))
+                            }
+                            _ => Found::Aggregate(it),
+                        }));
                     }
                     _ => {}
                 }
@@ -392,6 +397,19 @@ impl<'a> Walk<'a> {
         };
         self.found.extend(step.map(Found::Step));
         self.inner.extend(test.map(|it| (it, None, graph)));
+    }
+}
+
+/// The variable of which the `aggregate` gives one value as it is.
+fn picked_by(aggregate: &AggregateExpression) -> Option<&Variable> {
+    use AggregateFunction::{Max, Min, Sample};
+    match aggregate {
+        AggregateExpression::FunctionCall {
+            name: Sample | Min | Max,
+            expr: Expression::Variable(it),
+            ..
+        } => Some(it),
+        _ => None,
     }
 }
 
