@@ -37,6 +37,21 @@ A slow leader [already gives way](elections.md#a-slow-leader), but it goes by th
 
 At first a voter had one figure. The test then showed a needless election whenever all voters' steal began or ended together, as on one host, since they read it at different moments. So a leader judges itself by its least reading, and the others tell their greatest.
 
+These are 30 processes on six cores of a busy machine, with a round trip of 2 ms and 20,000 triples/s. For all of 24 s the first leader was stopped for 35% of the time, in spells of about 30 ms, and its own `/proc/stat` said so.
+They ran in turn. The later builds also gather, and the first of them had only one figure for each voter. No checked answer was wrong.
+
+| | 5c7501b7 | now |
+| --- | --- | --- |
+| the tail ended after, s | 9, 20, never | **5, 6, 4** |
+| the writes' p99, with those seconds, ms | 185, 155, 169 | **121, 125, 84** |
+| their median | 24, 25, 26 | **33, 33, 32** |
+| look-ups' p99 | 94, 114, 122 | 53, 55, 53 |
+
+So the old rule also fires, but late and by chance. After the change of leader, the slowest write of a second took about 45 ms with either build. **Gathering costs the median 12 ms there.** On six nodes the log had no leader for 10 ms.
+
+**A model of 99 machines failed.** With `scripts/delayed --packet-us 50 --stolen 0.03 2`, 14 of 21 steps had a p99 of over a second, with and without gathering. Probably the one process that holds the packets was full.
+That includes all three steps in which the lead was passed on, so that model does not show what a change of leader costs a wide cluster.
+
 This does nothing for a spell of under three seconds, for a stolen entry node, or where the hypervisor reports no steal.
 
 ## The writes' packets
@@ -51,5 +66,11 @@ This does nothing for a spell of under three seconds, for a stolen entry node, o
 
 So the writes sent 135 messages a second from each machine, which with acknowledgements is about 4% of what one can send. But they were seven tenths of the leader's.
 Feeds and Raft follow the rounds, which [gathering](group-commit.md#gathering-from-the-first-write) nearly halves. And feeds now go to the leader only if its zone has no other voter.
+
+## What stands in the way
+
+- **Above about 200 replicas, rounds are 25 ms apart,** and the largest writes wait for that too. [Letting them borrow from the next gap](variants/large-rounds-borrow-the-gap.patch) took 2 to 11 ms off the p99 in a model, at as many rounds. Real processes gave one usable pair, of 116 and 110 ms, so it was not kept.
+- **On 399 machines the terms took 45 ms, through relays,** where 99 take 10 without. That was not measured again.
+- **With at most eight shards a late look-up is not hedged,** so a stolen node still delays writes after it has lost the lead.
 
 **Tests.** simulated: `a_leader_whose_host_keeps_taking_its_cores_hands_over_to_a_voter_whose_host_does_not` and `a_leader_feeds_nobody_while_its_zone_has_another_voter`.

@@ -134,7 +134,7 @@ The steps took 8 to 12 s, and no checked answer was wrong. The 85 ms were not tr
 | **it does not** | 609, 586, 620 | 50, 56, 45 |
 | it does, with two control threads | 585, 566, 601 | 61, 62, 53 |
 
-With slow disks the wait still pays, so a round now starts sooner by the time of its own work, at 16 µs for each KiB.
+With slow disks the wait still pays, so a round now starts sooner by the time of its own work, at 16 µs for each KiB. That rule was not timed itself. By arithmetic it leaves those rounds no wait.
 
 | not built | why |
 | --- | --- |
