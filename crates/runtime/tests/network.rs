@@ -519,6 +519,14 @@ fn a_seed_replays_and_another_does_not() {
     assert_ne!(record(6), record(7));
 }
 
+#[test]
+fn the_simulated_date_owes_nothing_to_the_real_clock() {
+    sim::run(0, async |world| {
+        sleep(SECOND).await;
+        assert_eq!(world.start(1).clock.now(), std::time::UNIX_EPOCH + SECOND);
+    });
+}
+
 proptest::proptest! {
     #[test]
     fn garbage_is_no_cause_for_panic(bytes in proptest::collection::vec(0..12u8, 0..200)) {

@@ -41,7 +41,8 @@ pub fn run<T>(seed: u64, test: impl AsyncFnOnce(World) -> T) -> T {
     #[cfg(tokio_unstable)]
     builder.rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()));
     let runtime = builder.build().expect("a runtime without I/O needs nothing that can fail");
-    runtime.block_on(test(World::new(seed)))
+    // Outside the runtime, the world would set its clock by the real one.
+    runtime.block_on(async { test(World::new(seed)).await })
 }
 
 /// The seeds that a test should run: `HEXAD_SEEDS=7` replays one, and `HEXAD_SEEDS=0..100` runs many.
