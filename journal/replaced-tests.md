@@ -772,3 +772,10 @@ No second reader has checked this yet.
 
 - `with_room_at_the_entry_node_a_frozen_member_costs_a_wide_chain_no_restart_and_little_time` went with `carry_wide_stages`, whose behaviour it tested. Nothing as strict replaces it, since [the default](waves.md#narrow-stages) never had that behaviour.
 - The other tests of `cells.rs` run as they did, and a second time with a band. `rows_that_came_back_are_joined_by_those_that_waited_at_a_relay` no longer has the setting.
+
+## Hiding the check of axioms
+
+No second reader has checked this yet.
+
+`beside_writes_a_query_of_several_shards_hides_the_check_of_its_axioms` meant each message to take 3 ms, but `set_delay` draws from 0 to 3. So it demanded a mean gain of 3 ms from a trip of about 4, over 19 noisy samples. It failed for 3 of 25 seeds on a build where its own seed passed, and any change in the order of messages drew again.
+It now fixes the delay, with the same seed, workload and margin. A trip is then 6 ms, so that margin alone would be weaker, and it also demands that the quickest queries take exactly three trips in turn and two ahead. That holds for 30 of 30 seeds, with mean gains of 4.1 to 7.8 ms. With the check awaited before the work, all 30 break both demands.

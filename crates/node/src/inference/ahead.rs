@@ -120,16 +120,19 @@ mod tests {
             let members = Vec::from_iter((0..20).map(|n| [format!("<x:a{n}"), TYPE.into(), "<x:A".into()]));
             cluster.insert(1, &members).await.unwrap();
             cluster.insert(1, &[["<x:A", SUB_CLASS_OF, "<x:Top"]]).await.unwrap();
-            world.set_delay(ONE_WAY, ONE_WAY);
+            world.fix_delay(ONE_WAY);
             let node = cluster.node(cluster.leader().unwrap() % 6 + 1);
-            let mut times = [Duration::ZERO; 2];
+            let mut times = [Vec::new(), Vec::new()];
             for round in 0..40 {
                 cluster.insert(1, &[[&format!("<x:s{round}"), TYPE, "<x:Other"]]).await.unwrap();
                 let began = Instant::now();
                 assert_eq!(count(&node, "?s a <x:Top>", round % 2 == 1).await, 20);
-                times[round % 2] += if round < 2 { Duration::ZERO } else { began.elapsed() / 19 };
+                times[round % 2].extend((round >= 2).then(|| began.elapsed()));
             }
-            let [in_turn, ahead] = times;
+            // The snapshot, the check and the query each take a round trip.
+            let least = times.each_ref().map(|times| *times.iter().min().unwrap());
+            assert_eq!(least, [3, 2].map(|trips| trips * 2 * ONE_WAY));
+            let [in_turn, ahead] = times.map(|times| times.iter().sum::<Duration>() / 19);
             assert!(ahead + ONE_WAY < in_turn, "{ahead:?} against {in_turn:?}");
         });
     }
