@@ -766,12 +766,17 @@ An independent reader found the first as strict, the second weaker only in the c
 - The model of missing sources also accepts a refusal where a subquery's own `GRAPH ?g` has the name of a template's, which it used to excuse. `writes/asked_graphs.rs` decides that case. In return it evaluates the names of `?g` [where one part gives them](asked-graphs.md), and is strict there.
 - The checker's shelves are replaced by smaller ones with `PUT`. If that is refused as a cut release, the checker sends it again with `allow-loss=true`, under a key of its own. At first it did so for any shelf, and recorded no refusal. Now it records the refusal, which breaks the check unless the sizes of that shelf call for it. It also reads the shelf before it sends again, so a refused `PUT` that was applied shows. `a_put_may_be_refused_as_cut_only_if_it_shrinks_a_large_shelf_and_is_not_applied` doctors such histories.
 
+A second independent reader found the tightened shelves as strict: the checker's sizes are exactly the node's rule, and any other 400 breaks the check. The checker allows that refusal but does not demand it, and its read in between can fail under a fault.
+
 ## Narrow stages
 
-No second reader has checked this yet.
+An independent reader found the first change weaker, since no test bounded the time or the attempts that a fault costs in mid-chain. The second is as strict: on all shards, the last test still joins returned rows with rows from two relays.
 
 - `with_room_at_the_entry_node_a_frozen_member_costs_a_wide_chain_no_restart_and_little_time` went with `carry_wide_stages`, whose behaviour it tested. Nothing as strict replaces it, since [the default](waves.md#narrow-stages) never had that behaviour.
 - The other tests of `cells.rs` run as they did, and a second time with a band. `rows_that_came_back_are_joined_by_those_that_waited_at_a_relay` no longer has the setting.
+
+That reader added tests that freeze, kill and restart each member in each quarter of a narrow chain, on 42 and 54 nodes. They demand the right answer within 500 ms, and at most one lost attempt, and they [found a bug](bugs/rows-wait-at-a-frozen-carrier.md).
+The deleted test allowed no lost attempt. Narrow stages do not meet that, so `a_frozen_member_costs_a_narrow_chain_no_attempt` is expected to fail. No one else has read these tests.
 
 ## Hiding the check of axioms
 

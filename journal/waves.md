@@ -112,6 +112,16 @@ With a delay alone, "all paths" sent its status line after 75 ms in place of 95.
 
 A stand-in in another zone has to dial its receivers, and waited for that, even for the node that it replaced. It was then outrun and shunned, which `the_entry_node_learns_which_member_is_frozen` showed. A task now leaves a batch to its dial.
 
+**Another price is paid when a member fails.** Straight rows pin every task of the next stage, where a relay pinned only its own. In the simulation, with 4 ms one way, each member of the band was struck in each quarter of a chain of five hops:
+
+| 42 nodes, 20 faults | calm, ms | frozen: mean; worst | attempts lost | killed: mean; worst | attempts lost |
+| --- | --- | --- | --- | --- | --- |
+| heads | 64 | 79; 280 | 1 | 93; 252 | 4 |
+| narrow stages | 40 | 130; 239 | 10 | 85; 100 | 20 |
+
+So a query that meets a frozen member now waits for a timeout and begins again, where a stand-in used to take over. Spares, below, would mend that. On 54 nodes a [frozen carrier](bugs/rows-wait-at-a-frozen-carrier.md) cost seconds, which is fixed.
+With two shards on each member, healthy nodes are shunned beside the frozen one for up to 250 ms: after 13 of 66 freezes with heads, and 7 with narrow stages. The cause is not traced.
+
 ### What did not pay
 
 **Spares.** Rows that wait at a shard pin its task. In [a patch](variants/spares-for-narrow-stages.patch), each sender also leaves a copy at its cell's relay, from which a stand-in fetches. A frozen member then restarts no query, unless it is a relay.

@@ -324,7 +324,12 @@ impl Context {
             && grant.try_reserve_spillable(push.batch.size_bytes());
         let sending = async move {
             let _grant = grant;
-            worker.watching(push.attempt, node, worker.env.net.send_when_room(node, push)).await
+            let (attempt, peers) = (push.attempt, worker.peers.clone());
+            let falls_silent = move |carrier| {
+                let peers = peers.clone();
+                async move { peers.falls_silent(carrier).await }
+            };
+            worker.watching(attempt, node, worker.env.net.send_at_least_once(node, push, falls_silent)).await
         };
         if !is_left_to_dial {
             return sending.await;

@@ -398,15 +398,9 @@ impl Network {
     }
 
     /// Sends `message` one way, once the connection is open and has room. It is lost only if that breaks.
-    pub async fn send_when_room<M: Message>(&self, to: NodeId, message: M) -> Result<()> {
+    async fn send_when_room<M: Message>(&self, to: NodeId, message: M) -> Result<()> {
         if to == self.0.node {
             self.0.handlers.send_locally(to, message);
-            return Ok(());
-        }
-        if let Some(carrier) = self.carrier_for::<M>(M::TRAFFIC_CLASS, to) {
-            carrier.outbox.has_room().await;
-            self.0.leaving.has_room_for(0).await;
-            self.send_through::<M>(carrier, to, self.encode(&message)?);
             return Ok(());
         }
         self.connect(to, M::TRAFFIC_CLASS).await?;

@@ -6,6 +6,7 @@
 //!
 //! A carrier never dials for its caller, and never holds a request. If it cannot pass one on at once it gives it back, and the
 //! caller dials as it would in a small cluster. So a request is handled at most once, and a dead peer fails as it always does.
+//! Only a message that [may arrive twice](Network::send_at_least_once) is sent again if its carrier fails.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -94,7 +95,7 @@ enum Manner {
     CancellableCall,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Carry {
     to: NodeId,
     message_type: u32,
@@ -216,6 +217,41 @@ impl Network {
             let _ = network.carry(carrier, carry, !M::WATCHES_QUERIES).await;
         };
         without_account(|| self.0.tasks.in_pool(Query.caller_pool()).spawn(send).detach());
+    }
+
+    /// Sends `message` one way once there is room. It is lost only if a connection to `to` breaks, and may arrive twice: if its
+    /// carrier fails or `falls_silent`, it takes another way. Otherwise `to` would blame this node, and nobody the carrier.
+    pub async fn send_at_least_once<M: Message, F: Future + Send>(
+        &self,
+        to: NodeId,
+        message: M,
+        falls_silent: impl Fn(NodeId) -> F + Send + 'static,
+    ) -> Result<()> {
+        let Some(first) = self.carrier_for::<M>(M::TRAFFIC_CLASS, to).filter(|_| to != self.0.node) else {
+            return self.send_when_room(to, message).await;
+        };
+        first.outbox.has_room().await;
+        self.0.leaving.has_room_for(0).await;
+        let request = self.encode(&message)?;
+        let (network, held) = (self.clone(), self.0.leaving.hold(request.len()));
+        let carry = Carry::new::<M>(to, Manner::Send, request);
+        let send = async move {
+            let (_held, mut next, mut tried) = (held, Some(first), Vec::new());
+            while let Some(carrier) = next {
+                tried.push(carrier.peer);
+                let silence = falls_silent(carrier.peer);
+                tokio::select! {
+                    biased;
+                    outcome = network.carry(carrier, carry.clone(), true) => if outcome.is_ok() { return },
+                    _ = silence => {}
+                }
+                next = network.carrier_on(Query, to).filter(|it| !tried.contains(&it.peer));
+            }
+            let own = network.connection(to, Query);
+            let _ = network.deliver(&own, carry.message_type, Manner::Send, carry.request).await;
+        };
+        without_account(|| self.0.tasks.in_pool(Query.caller_pool()).spawn(send).detach());
+        Ok(())
     }
 
     /// Only work makes a pair busy. Pings are many when cores are short, which is no time for handshakes.
@@ -452,7 +488,7 @@ mod tests {
             let look = async { assert_eq!(net.carriers_awaited(4), [3]) };
             tokio::join!(biased; call, look);
             sleep(SECOND / 4).await;
-            net.send_when_room(4, Who { waits: false }).await.unwrap();
+            net.send_at_least_once(4, Who { waits: false }, |_| std::future::pending::<()>()).await.unwrap();
             sleep(SECOND / 4).await;
             assert_eq!(Vec::from_iter(std::iter::from_fn(|| events.try_recv().ok())), [true, false]);
             assert!(net.carriers_awaited(4).is_empty());
