@@ -780,7 +780,7 @@ The deleted test allowed no lost attempt. Narrow stages do not meet that, so `a_
 
 ## Hiding the check of axioms
 
-No second reader has checked this yet.
+An independent reader found it as strict, from reading the change: the margin is half a trip in place of three quarters, and the exact count of trips makes up for that.
 
 `beside_writes_a_query_of_several_shards_hides_the_check_of_its_axioms` meant each message to take 3 ms, but `set_delay` draws from 0 to 3. So it demanded a mean gain of 3 ms from a trip of about 4, over 19 noisy samples. It failed for 3 of 25 seeds on a build where its own seed passed, and any change in the order of messages drew again.
 It now fixes the delay, with the same seed, workload and margin. A trip is then 6 ms, so that margin alone would be weaker, and it also demands that the quickest queries take exactly three trips in turn and two ahead. That holds for 30 of 30 seeds, with mean gains of 4.1 to 7.8 ms. With the check awaited before the work, all 30 break both demands.
