@@ -1,6 +1,6 @@
 //! Groups many rows before their [labels](hexad_plan::Labelled) are joined.
 //!
-//! Under a top-k the groups are made on the shards of their things and ranked there, so only the first few get a label.
+//! Under a top-k the groups are made on the shards of their things and ranked there, so only the first few get a label, unless the rows are very many.
 
 use hexad_model::Result;
 use hexad_plan::order::{self, Action, Atom};

@@ -21,6 +21,8 @@ const SCATTERED_TOP_ROWS_MAX: f64 = 2_000.0;
 /// More rows than this are gathered by their group's key alone, if each task that would share them has so many groups.
 const HOMED_ROWS_MIN: f64 = 20_000.0;
 const HOMED_GROUPS_PER_TASK_MIN: f64 = 32.0;
+/// A narrow band or one popular key may give them all to one task, so no more go to their key's shard ungrouped.
+const HOMED_ROWS_MAX: f64 = 250_000.0;
 
 /// A `GROUP BY`, and what is done with its groups next.
 #[derive(Clone, Copy)]
@@ -77,6 +79,7 @@ impl Planner<'_> {
         let mut fragment = self.join(seed, input, &required).await?;
         if let Some(var) = home.or_else(|| self.home_of_distinct_values(&fragment, &keys, aggregates))
             && !fragment.is_empty()
+            && fragment.rows <= HOMED_ROWS_MAX
         {
             fragment = self.move_home(fragment, var, false, &required).await?;
         }

@@ -167,6 +167,13 @@ fn distinct_values_of_many_groups_are_moved_once() {
 }
 
 #[test]
+fn more_rows_than_one_task_should_have_do_not_go_to_the_shard_of_their_group() {
+    let query = "SELECT ?b (COUNT(DISTINCT ?a) AS ?n) { <x:s> <x:q> ?a . ?a <x:p> ?b } GROUP BY ?b";
+    let (stages, _) = Case { query, rows: &[1_000_000; 4], ..Case::default() }.plan();
+    assert!(!stages.iter().any(|stage| stage.ends_with("send to the shard of ?b")), "{stages:#?}");
+}
+
+#[test]
 fn the_arms_of_a_union_share_the_way_to_their_centre() {
     let query = "SELECT ?b { <x:s> <x:q> ?a . ?a <x:p> ?b
         { ?b <x:label> ?l FILTER(CONTAINS(?l, 'x')) } UNION { ?b <x:name> ?n FILTER(CONTAINS(?n, 'y')) } }";
