@@ -18,11 +18,7 @@ const MEMBERS: usize = 600;
 
 /// Six shards, with a chain from each of the subjects, and some sets of many members.
 async fn cluster(world: &World) -> TestCluster {
-    cluster_of(world, 18).await
-}
-
-async fn cluster_of(world: &World, nodes: u32) -> TestCluster {
-    let cluster = TestCluster::start(world, nodes).await;
+    let cluster = TestCluster::start(world, 18).await;
     let triple = |s: String, p: &str, o: String| [format!("<x:{s}"), format!("<x:{p}"), format!("<x:{o}")];
     let chains = (0..SUBJECTS).flat_map(|it| {
         [
@@ -273,26 +269,5 @@ fn text_that_a_wrong_guess_is_fetching_is_not_fetched_again() {
             most = most.max(time_after_confirmation(&node, &pattern, older, ONE_WAY).await);
         }
         assert_eq!(most, 3 * ONE_WAY);
-    });
-}
-
-#[test]
-fn in_a_large_cluster_a_costly_query_runs_ahead_for_one_task() {
-    sim::run(1, async |world| {
-        let cluster = cluster_of(&world, 51).await;
-        let (node, numbers) = (cluster.node(ENTRY), String::from_iter((0..1_700).map(|it| format!("{it} "))));
-        let pairs = format!(
-            "OPTIONAL {{ VALUES ?a {{ {numbers} }} VALUES ?b {{ {numbers} }} FILTER(?a + ?b < ?o) }}"
-        );
-        let text = format!("SELECT ?a {{ <x:s0> <x:p> ?m . ?m <x:q> ?o {pairs} }}");
-        sleep(Duration::from_secs(5)).await;
-        world.fix_delay(ONE_WAY);
-        let (latest, mut times) = (node.log().read_commit().await.unwrap(), Vec::new());
-        // The first run shows what it costs, and a stream does not run ahead.
-        for restartable in [true, false, true] {
-            let request = QueryRequest { restartable, ..query_request(&node, &text) };
-            times.push(confirmed_late(&node, request, latest, 20 * ONE_WAY).await.0);
-        }
-        assert_eq!(times[1], times[2] + 2 * ONE_WAY, "{times:?}");
     });
 }

@@ -34,11 +34,6 @@ impl Stake {
     pub fn new(chance: f64) -> Self {
         let tasks =
             if chance >= LIKELY { usize::MAX } else { TASKS_MIN + (chance * TASKS_BY_CHANCE) as usize };
-        Self::of_tasks(tasks)
-    }
-
-    /// It may start so many `tasks` before it is settled.
-    pub fn of_tasks(tasks: usize) -> Self {
         Self {
             tasks_left: tasks.into(),
             is_right: SetOnce::new(),

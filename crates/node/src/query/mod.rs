@@ -317,18 +317,14 @@ impl Node {
         let mut constants = pin!(maybe_done(self.fetch_constants(program, &estimate, deadline)));
         let may_guess = stages_so_far.is_none()
             && ahead::leaves_no_trace(request, program)
-            && (estimate.main_class.is_short() || known_layout.placement.is_large())
+            && estimate.main_class.is_short()
             && self.snapshot_slack().is_zero()
             && matches!(
                 select(point.as_mut(), pin!(finish_soon(constants.as_mut()))).await,
                 Either::Right(_)
             );
         let guess = may_guess.then(|| self.log().guess(known_layout.version)).flatten();
-        // Among many shards, a stage of one task is a small part of a long query.
-        let stake = guess.map(|guess| match estimate.main_class.is_short() {
-            true => Stake::new(guess.chance),
-            false => Stake::of_tasks(1),
-        });
+        let stake = guess.map(|guess| Stake::new(guess.chance));
         let mut guessed_work = pin!(MaybeDone::Gone);
         if let (Some(guess), Some(stake)) = (guess, &stake) {
             let is_right = async {
