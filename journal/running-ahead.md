@@ -36,7 +36,7 @@ On loopback it gains [no time and at most 4% of the CPU](one-warm-thread.md#opti
 
 - **A query with a token.** Its rights are judged at the confirmed commit before it is parsed, and it then reads that snapshot. It takes one round trip more than the table says.
 - A query with two constants that are new to its node. It fetches them meanwhile, as before, and so gains nothing. The table does not count that trip.
-- Streams, `SERVICE`, updates, past snapshots, `explain=analyze`, costly queries in a small cluster, and all on a node with over four under way.
+- Streams, `SERVICE`, updates, past snapshots, `explain=analyze`, costly queries, and all on a node with over four under way.
 
 ## A wrong guess costs no round trip
 
@@ -64,7 +64,6 @@ The second run also waits for text that the first is fetching, where it used to 
 So it gains about half a trip of four, but one round was slower, and the machine's load moves these figures by more than that. At 24 commits a second most guesses were right there, and nothing was gained.
 Waiting for the text took the varied mix's short queries from 53, 51, 59 and 52 ms to 50, 49, 56 and 55, and saved 2 to 8% of their calls for text.
 
-**In a large cluster a costly query now runs ahead too,** for one task. The simulation shows the trip that this saves. It was not timed on real processes, where small graphs make few queries costly.
-In a small cluster one task can be half of the query, so it does not.
+**Letting a costly query run ahead for one task in a large cluster gained nothing.** The simulation showed a trip saved, but [side by side on 99 machines](runs/ninety-nine-machines.md#three-changes-side-by-side) chains were no quicker. It is deleted, and was 9a4501d3.
 
 **A trap in measuring.** At `scripts/delayed 20` every wave took two trips. A ping then takes longer than `STEERING_MARGIN`, so queries leave their zone, and reach the others through carriers.

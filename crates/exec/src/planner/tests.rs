@@ -160,17 +160,12 @@ fn only_the_first_groups_get_their_labels() {
 }
 
 #[test]
-fn distinct_values_of_many_groups_are_moved_once() {
-    let query = "SELECT ?b (COUNT(DISTINCT ?a) AS ?n) { <x:s> <x:q> ?a . ?a <x:p> ?b } GROUP BY ?b";
-    let (stages, _) = Case { query, rows: &[50_000; 3], ..Case::default() }.plan();
-    assert_eq!(stages.len(), 3, "{stages:#?}");
-}
-
-#[test]
-fn more_rows_than_one_task_should_have_do_not_go_to_the_shard_of_their_group() {
-    let query = "SELECT ?b (COUNT(DISTINCT ?a) AS ?n) { <x:s> <x:q> ?a . ?a <x:p> ?b } GROUP BY ?b";
-    let (stages, _) = Case { query, rows: &[1_000_000; 4], ..Case::default() }.plan();
-    assert!(!stages.iter().any(|stage| stage.ends_with("send to the shard of ?b")), "{stages:#?}");
+fn distinct_values_of_many_groups_are_moved_once_unless_they_could_swamp_a_task() {
+    let query =
+        "SELECT ?b (COUNT(DISTINCT ?a) AS ?n) { <x:s> <x:q> ?a . ?a <x:p> ?c . ?c <x:r> ?b } GROUP BY ?b";
+    let [few, many] =
+        [&[50_000; 5], &[1_000_000; 5]].map(|rows| Case { query, rows, ..Case::default() }.plan().0);
+    assert_eq!([few.len(), many.len()], [4, 5], "{few:#?} {many:#?}");
 }
 
 #[test]
