@@ -33,6 +33,29 @@ They were held for 37 minutes, and took 504 core-hours. The first client's [repo
 
 **Answers.** The oracle was given 20 of each class and one of each template, from all steps of the first client. It checked 320, and **none was wrong.** The star's 1,538 counts were right after all the faults. No node passed 2.2 GiB.
 
+### Where the time goes
+
+The limits are those of [the run before](where-the-time-goes.md), which also says how they were counted. Shares are of all cores, up to the time when 90% had finished. *Sending* is the kernel's time and all time outside hexad.
+
+| phase | the limit | half; 90%; last | computing | sending | disk | stolen | waiting, and for what | why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| load: parse | | 66; 93; 153 s | 71% | 22% | 0% | 4% | 3% | slower machines: 11% stolen |
+| terms | | 249; 324; 562 s | 42% | 27% | 0% | 9% | 21%, for the shards' replies | slower machines: 16% stolen |
+| sort | | 270; 354; 580 s | 37% | 50% | 1% | 10% | 2% | they began later |
+| index | | 373; 458; 682 s | 36% | 45% | 0% | 17% | 3% | they began later |
+| commit | **75 s** for all of the load | 435; 483; **683 s** | 36% | 24% | 2% | 7% | 30%, for replicas to take the runs | they began later |
+| merging | | 718; 803; 1,093 s | 52% | 13% | 3% | 9% | 23% | slower machines: 17% stolen |
+| **the main job,** 200/s for 5 minutes | **12 ms;** a p99 of **40 to 140 ms** | typical **62 ms;** p99 **501 ms** | 7% | 11% | 1% | 11% | **71%, for round trips** | more work: subtrees 45%, "all paths" 30%, other chains 22% |
+| varied mix, 1,000/s, four machines dead | the same | typical 37 ms; p99 503 ms | 7% | 17% | 1% | 12% | 62%, for round trips | more work: templates that grow with the graph |
+| the same, 2,500/s | | p99 0.8 to 1.4 s | 12% | 21% | 1% | 13% | 53% | more work, and a fault: two replicas of a shard of proteins did the work of three, and lent a copy |
+
+| mean ms, in the main job | in all | network | work | outside the server | snapshot | unanswered | disk | core | feed |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| a typical query | 62 | **33** | 6.5 | 8.9 | 8.6 | 2.2 | 2.1 | 0.1 | 0.9 |
+| the slowest 1% | 1,030 | 186 | **571** | 143 | 15 | 45 | 34 | 35 | 1.2 |
+
+So a typical query needs fewer trips in sequence, and the slowest need less work.
+
 ### What limits it
 
 - **Round trips, at any rate.** A typical query took 62 ms, of which 33 were the network's and 6.5 its own work, while 71% of the cores were idle. That is as before. At 2,500/s a machine sent 1,640 packets a second, against about 1,850 then, with another seed.
