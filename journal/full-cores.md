@@ -78,3 +78,21 @@ Other tests ran on the same cores meanwhile, at a lower priority.
 
 No function of ours has over 3% now. About half of a query's CPU is the fixed cost of its stages and of its request, spread over thousands of functions that each run once.
 Fewer stages would lower that, and probably [a build that is guided by a profile](variants/profiled-build), which was not tried.
+
+## Beside 7c73128f: the target is missed
+
+7c73128f and 7313f5b9 ran in turn on an idle machine of 32 AMD EPYC cores, once for each of three new mixes. No checked answer was wrong.
+
+```sh
+export TRIPLES=30M STORE_CORES=0-7 CLIENT_CORES=16-31 CLIENTS=24 MIX_SEED=9341 TRAFFIC_SEED=5110   # then 9342 and 5120, 9343 and 5130
+COST_SECONDS=2 STEP_SECONDS=4 FIRST_RATE=4000 FIGURES='costs varied_search' scripts/measure hexad target/quick/hexad
+```
+
+| old; new | top rate within the limits | highest that kept up, and its p99 in ms | CPU of a varied query at 2,000/s, ms | of a short one at 4,000/s |
+| --- | --- | --- | --- | --- |
+| 9341 | 3,750; 4,900 | 4,300 (905); 4,900 (148) | 1.76; 1.76 | 0.76; **0.96** |
+| 9342 | 5,395; 5,200 | 5,590 (757); 5,590 (578) | 1.54; **1.70** | 0.78; **0.89** |
+| 9343 | 5,590; 5,590 | 6,760 (974); 6,760 (285) | 1.54; **1.81** | 0.89; **1.07** |
+
+- The top rates are 1.31, 0.96 and 1.00 times the old ones. Each step took 4 s, so none is shown to last. In the third mix both builds failed at 5,980 after they had kept up at 6,760, which was not traced.
+- **Short queries at a moderate rate take 14 to 26% more CPU, and that was not traced either.** With two small clusters at once on a very busy machine, the newest build took 0.98 to 1.06 of 5c7501b7's.
