@@ -72,9 +72,12 @@ figures come from a machine that was busy with other work, or from single runs o
 - [What every query pays](short-queries.md), and [a thinner shell](thin-shell.md): wakes, system calls and confirming snapshots
 - [One warm thread](one-warm-thread.md), [one control thread](one-control-thread.md), and [running ahead of the snapshot](running-ahead.md)
 - [Fewer round trips](fewer-round-trips.md): tokens, guesses, counts and text, and [a slot for each IRI](iri-slots.md)
-- [Star files](star-files.md): text beside its subject; and [long answers](long-answers.md) across a network
+- [Star files](star-files.md), which are deleted; and [long answers](long-answers.md) across a network
 - [Operators as state machines](operators-as-state-machines.md), and [a cache of text](cache-of-text.md)
-- [Bands of shards by namespace](bands.md)
+- [Bands of shards by namespace](bands.md), and [why one of them fills](a-band-that-fills.md)
+- [The tail of queries on hubs](tail-on-hubs.md), and [plans that grow with the graph](plans-at-size.md)
+- [What a query costs when the cores are full](full-cores.md)
+- [A leader whose cores are stolen](a-stolen-leader.md)
 - [Fewer messages for a query](fewer-messages.md), and [exact copies of hierarchies](exact-hierarchies.md)
 - [Direct calls](direct-calls.md) for small stages. [The cost afterwards](runs/cost-after-direct-calls.md), in three runs.
 - [A cache of plans](plan-cache.md), and why its parameters are safe

@@ -65,7 +65,7 @@ Independent tests found the bugs of the first six tables. Those with `KN` were k
 | PL1, PL2, PL8, PL9 | Copies and merges in progress split or moved shards. | fixed | [PL1-passing-bytes-split-shards](PL1-passing-bytes-split-shards.md) |
 | PL3, PL6, PL7 | Extra replicas and star files held up purges and failed loads. | fixed | [PL3-optional-work-gives-way](PL3-optional-work-gives-way.md) |
 | LM4 | Extra replicas were begun and given up again and again. | fixed | [LM4-extras-come-and-go](LM4-extras-come-and-go.md) |
-| PL4, LM5, QP1 | Star files never finish at size, and take too much room. They are now off by default. | partly fixed | [star-files](../star-files.md) |
+| PL4, LM5, QP1 | Star files never finish at size, and take too much room. They are deleted. | fixed | [star-files](../star-files.md) |
 | LM9 | A wide cluster times out in place of refusing. | not begun | [open](open.md) |
 | PK1 | Writes stop for 3.5 s while a node waits for a lost lender. | not begun | [open](open.md) |
 | PK2 | Reads stop for seconds on full cores. | not begun | [open](open.md) |
@@ -233,7 +233,7 @@ Independent tests found the bugs of the first six tables. Those with `KN` were k
 
 | bugs | what happens | verdict | journal |
 | --- | --- | --- | --- |
-| KN84, KN95 | Star files harm large clusters. They are now off by default. | partly fixed | [star-files](../star-files.md) |
+| KN84, KN95 | Star files harm large clusters. They are deleted. | fixed | [star-files](../star-files.md) |
 | KN85 | Extra replicas were copied and given up at the full size. | fixed, but not run at that size | [LM4-extras-come-and-go](LM4-extras-come-and-go.md) |
 | KN86 | Writes were slower at that size. The suspected cause, the copies of extra replicas, is gone. | not reproduced; unchecked | [LM4-extras-come-and-go](LM4-extras-come-and-go.md) |
 | KN87, KN88 | A busy shard is repaired slowly, and extra replicas come late or to the wrong node. | partly fixed | [PL3-optional-work-gives-way](PL3-optional-work-gives-way.md), [LM4-extras-come-and-go](LM4-extras-come-and-go.md) |

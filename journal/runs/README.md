@@ -41,3 +41,4 @@ Give a new run a file of its own, and a line here.
 - [The recorded check with power cuts and disordered datagrams](recorded-check-of-power-cuts.md), with the audit, tables and deletes after purges
 - [Six nodes at version 0.3.0](six-nodes-at-0.3.0.md), beside 7c73128f
 - [What the fixes after 0.3.0 cost the main job](cost-of-the-fixes.md)
+- [Ten billion triples on 99 machines](ninety-nine-machines.md), before and after the work on speed, with each target and what stands in its way
