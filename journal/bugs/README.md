@@ -121,6 +121,19 @@ Independent tests found the bugs of the first six tables. Those with `KN` were k
 | LA3 | A `UNION` hid that no graph exists. | fixed | [CL1-sources-of-a-graph-variable](CL1-sources-of-a-graph-variable.md) |
 | LA4 | After the fix of SV6, a path with `+` beside a filter on an optional variable failed at Virtuoso. | fixed | [OS1-values-sent-to-a-service](OS1-values-sent-to-a-service.md) |
 
+## Found during the work on speed
+
+| what happens | verdict | journal |
+| --- | --- | --- |
+| A node's first query on a hub scanned whole predicates. | fixed | [hub-weighed-with-popular-counts](hub-weighed-with-popular-counts.md) |
+| With bands, all rows of a `COUNT(DISTINCT)` met in one task. | fixed | [groups-meet-in-one-task](groups-meet-in-one-task.md) |
+| Rows waited for seconds at a frozen carrier. A frozen member of a band still makes a query begin again, which is new. | partly fixed | [rows-wait-at-a-frozen-carrier](rows-wait-at-a-frozen-carrier.md) |
+| A seed of the simulation did not always replay. | fixed | [simulated-date-from-the-real-clock](simulated-date-from-the-real-clock.md) |
+| The template long-6 of seed 8821 times out on 10 billion triples. | tried and failed | [plans-at-size](../plans-at-size.md) |
+| A short query costs 14 to 26% more CPU than at 7c73128f. No cause was found. | tried and failed | [full-cores](../full-cores.md) |
+| Pages with texts of 2 MB and a test of their language may get more 429s than before. This is a lead. | not begun | |
+| On a starved machine, six random tests got a 503 for want of a leader, and a `COPY` got two 409s. They passed on a quieter one, and the cause is only inferred. | not reproduced; unchecked | |
+
 ## Known: it loses data
 
 | bugs | what happens | verdict | journal |

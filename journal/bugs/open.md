@@ -64,6 +64,7 @@ Where a row or a part of it has no test, it says so.
 | Busy or slow machines hold up long work. | KN83, KN91, KN95, KN99, KN100, KN102 to KN104 | `J50-export-beside-busy-processes.py`. The rest showed only on hundreds of nodes or in long runs. [J50-long-work-on-busy-cores](J50-long-work-on-busy-cores.md), [slow-shards](../slow-shards.md), [thousand-nodes-again](../runs/thousand-nodes-again.md), [Y3-cold-connections](Y3-cold-connections.md) |
 | Hundreds of large loads slow a cluster down. | KN93, KN94 | None: it takes hundreds of millions of triples. [wide-merges](../wide-merges.md), [forty-billion-again](../runs/forty-billion-again.md) |
 | A busy shard is relieved slowly. | KN87, KN88, PM5 | None: nobody has written one. [LM4-extras-come-and-go](LM4-extras-come-and-go.md), [PL3-optional-work-gives-way](PL3-optional-work-gives-way.md) |
+| A frozen node delays some queries on other nodes. | | The two tests of `crates/node/tests/cells.rs` that must panic. [rows-wait-at-a-frozen-carrier](rows-wait-at-a-frozen-carrier.md) |
 | Some queries on hubs time out on billions of triples. | | None: it takes billions of triples. [plans-at-size](../plans-at-size.md) |
 | Copying a shard can be slow, or never end. | KN78, KN105 | `copies-from-one-lender.py`, `nine_larger_replicas_are_back_in_time_after_a_recovery_that_kept_one`, and none for KN78. [J59-copy-begins-again](J59-copy-begins-again.md), [slow-copying-after-a-recovery](slow-copying-after-a-recovery.md) |
 | Memory can pass its limit. | KN161, KN79, KN80 | `KN161-large-page-of-parquet.py`, `J61-elections-grow-the-logs-state.py`, `splits_do_not_multiply_the_clears_that_a_tag_holds`. KN80 showed once. |
